@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gavel</groupId>
+    <artifactId>gavel-parent</artifactId>
+    <version>1.0.0</version>
+  </parent>
+  <artifactId>gavel-cli</artifactId>
+  <description>The gavel command</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>gavel</groupId>
+      <artifactId>gavel-rehearsal</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The library for bidders, the exchange, readers and auditors. */
+package gavel.client;

@@ -1,0 +1,2 @@
+/** The validator as deterministic state machines. */
+package gavel.core;

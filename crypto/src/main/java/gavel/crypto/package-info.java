@@ -1,0 +1,2 @@
+/** Group arithmetic, signatures, TDH2 and key generation, on batches. */
+package gavel.crypto;

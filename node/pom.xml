@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gavel</groupId>
+    <artifactId>gavel-parent</artifactId>
+    <version>1.0.0</version>
+  </parent>
+  <artifactId>gavel-node</artifactId>
+  <description>The process around the core: storage, transport, HTTP and workers</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>gavel</groupId>
+      <artifactId>gavel-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

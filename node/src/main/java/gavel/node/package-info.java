@@ -1,0 +1,2 @@
+/** The process around the core: storage, transport, HTTP and workers. */
+package gavel.node;

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gavel</groupId>
+    <artifactId>gavel-parent</artifactId>
+    <version>1.0.0</version>
+  </parent>
+  <artifactId>gavel-protocol</artifactId>
+  <description>Bids, receipts, listings and results, and how anyone verifies them</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>gavel</groupId>
+      <artifactId>gavel-crypto</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Workloads, local clusters, faults, the record checker and the simulator. */
+package gavel.rehearsal;

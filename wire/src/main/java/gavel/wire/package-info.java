@@ -1,0 +1,2 @@
+/** The canonical encoding of records, and hashes over it. */
+package gavel.wire;
