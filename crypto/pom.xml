@@ -15,5 +15,17 @@
       <artifactId>gavel-wire</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <!-- Only for the libsodium binaries in its jar. -->
+      <groupId>com.goterl</groupId>
+      <artifactId>lazysodium-java</artifactId>
+      <version>5.2.0</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

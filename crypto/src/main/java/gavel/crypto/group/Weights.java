@@ -1,0 +1,58 @@
+package gavel.crypto.group;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** 128-bit weights that fold many equations into one. They come from AES-256 in counter mode. */
+public final class Weights {
+    private static final int WEIGHT_BYTES = 16;
+    private static final ThreadLocal<Cipher> SECRET = ThreadLocal.withInitial(() -> {
+        byte[] key = new byte[32];
+        new SecureRandom().nextBytes(key);
+        return stream(key);
+    });
+
+    private Weights() {}
+
+    /** Weights that nobody can predict. A check gives the same answer whichever are drawn, so replays still agree. */
+    public static List<Scalar> secret(int count) {
+        return draw(SECRET.get(), count);
+    }
+
+    /** The weights that a 32-byte seed fixes, for proofs: the key stream from a zero counter, read little-endian. */
+    public static List<Scalar> derive(byte[] seed, int count) {
+        if (seed.length != 32) {
+            throw new IllegalArgumentException("a seed is 32 bytes, not " + seed.length);
+        }
+        return draw(stream(seed), count);
+    }
+
+    private static List<Scalar> draw(Cipher stream, int count) {
+        List<Scalar> weights = new ArrayList<>(count);
+        if (count > 0) {
+            ByteBuffer in = ByteBuffer.wrap(stream.update(new byte[count * WEIGHT_BYTES]))
+                    .order(ByteOrder.LITTLE_ENDIAN);
+            for (int i = 0; i < count; i++) {
+                weights.add(Scalar.of128(in.getLong(), in.getLong()));
+            }
+        }
+        return weights;
+    }
+
+    private static Cipher stream(byte[] key) {
+        try {
+            Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+            cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), new IvParameterSpec(new byte[16]));
+            return cipher;
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has AES", e);
+        }
+    }
+}
