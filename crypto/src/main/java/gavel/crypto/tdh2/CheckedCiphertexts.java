@@ -1,0 +1,49 @@
+package gavel.crypto.tdh2;
+
+import gavel.crypto.group.Group;
+import gavel.crypto.group.Points;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * What {@link Tdh2#check} found, and the only thing that a share can be made of. Shares and keys are given for the
+ * valid ciphertexts alone, in order. It does not say that they may be opened: that depends on their labels.
+ */
+public final class CheckedCiphertexts {
+    private final ThresholdKey key;
+    private final BitSet valid;
+    private final Elements u;
+
+    CheckedCiphertexts(ThresholdKey key, BitSet valid, Elements u) {
+        this.key = key;
+        this.valid = valid;
+        this.u = u;
+    }
+
+    public ThresholdKey key() {
+        return key;
+    }
+
+    /** The positions whose proof holds for their label. */
+    public BitSet valid() {
+        return (BitSet) valid.clone();
+    }
+
+    public int validCount() {
+        return u.size();
+    }
+
+    /** Folds the claim that these are one scalar times each u. Empty if they are not one element for each. */
+    public Optional<Fold> fold(Elements claimed) {
+        return claimed.decode(validCount()).map(points -> new Fold(this, claimed, points));
+    }
+
+    Elements u() {
+        return u;
+    }
+
+    /** Decoded afresh, because a decoded point takes six times the memory and decoding is cheap. */
+    Points points() {
+        return Group.standard().decode(u.packed());
+    }
+}

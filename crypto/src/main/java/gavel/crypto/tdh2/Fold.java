@@ -1,0 +1,108 @@
+package gavel.crypto.tdh2;
+
+import gavel.crypto.group.Element;
+import gavel.crypto.group.Group;
+import gavel.crypto.group.Points;
+import gavel.crypto.group.Scalar;
+import gavel.crypto.group.Weights;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * The claim that C_i = c u_i for a whole run of ciphertexts, folded into the one claim V = cU. U and V are the sums of
+ * the u_i and the C_i under 128-bit weights that hash all of them, so if any C_i is wrong then so is V. One validator's
+ * proved share of U then checks its shares, and a quorum's check their combination.
+ */
+public final class Fold {
+    private static final Domain WEIGHTS = new Domain("tdh2-fold");
+
+    private final ThresholdKey key;
+    private final Digest seed;
+    private final int count;
+    private final Element u;
+    private final Element v;
+
+    Fold(CheckedCiphertexts checked, Elements claimed, Points claimedPoints) {
+        key = checked.key();
+        seed = WEIGHTS.hash(key.key(), checked.u().digest(), claimed.digest());
+        count = claimed.size();
+        List<Scalar> weights = Weights.derive(seed.bytes(), count);
+        u = checked.points().weightedSum(weights).element();
+        v = claimedPoints.weightedSum(weights).element();
+    }
+
+    /** Names the ciphertexts and the claim. */
+    public Digest id() {
+        return seed;
+    }
+
+    /** Whether {@code proof} gives the share of U that belongs to {@code shareKey}. It says nothing of the claim. */
+    public boolean isShare(ShareProof proof, Element shareKey) {
+        return holds(List.of(proof), _ -> shareKey, List.of(Scalar.ONE), proof.share());
+    }
+
+    /** Whether the claimed elements are the shares that belong to {@code shareKey}. */
+    public boolean provesShares(ShareProof proof, Element shareKey) {
+        return proof.share().equals(v) && isShare(proof, shareKey);
+    }
+
+    /** Whether the claimed elements are K for each ciphertext. That takes proofs from exactly a quorum. */
+    public boolean provesKeys(List<ShareProof> proofs) {
+        return provesCombination(proofs, key::shareKey);
+    }
+
+    /** Whether the claimed elements combine the shares of exactly these proofs' validators, under these share keys. */
+    public boolean provesCombination(List<ShareProof> proofs, IntFunction<Element> shareKeys) {
+        List<Integer> validators = proofs.stream().map(ShareProof::validator).toList();
+        return Quorum.isQuorum(key, validators)
+                && holds(proofs, shareKeys, new Quorum(key, validators).coefficients(), v);
+    }
+
+    /**
+     * Whether {@code shares}, folded with this claim's weights, give the share of U in {@code proof}. When a
+     * combination is wrong, this fails for at least one of the validators in it, and never for an honest one.
+     */
+    public boolean agrees(Elements shares, ShareProof proof) {
+        return shares.decode(count)
+                .map(points ->
+                        points.weightedSum(Weights.derive(seed.bytes(), count)).element())
+                .filter(proof.share()::equals)
+                .isPresent();
+    }
+
+    Element u() {
+        return u;
+    }
+
+    /**
+     * Whether every proof holds, fG = a + eY and fU = b + eD, and the shares D combine to {@code total}. These
+     * equations are added up under secret weights, so that all of them cost one multi-scalar multiplication.
+     */
+    private boolean holds(
+            List<ShareProof> proofs, IntFunction<Element> shareKeys, List<Scalar> coefficients, Element total) {
+        List<Scalar> weights = Weights.secret(2 * proofs.size());
+        List<Element> elements = new ArrayList<>();
+        List<Scalar> scalars = new ArrayList<>();
+        Scalar ofG = Scalar.ZERO;
+        Scalar ofU = Scalar.ZERO;
+        for (int j = 0; j < proofs.size(); j++) {
+            ShareProof proof = proofs.get(j);
+            Element shareKey = shareKeys.apply(proof.validator());
+            Scalar e = ShareProof.challenge(this, proof.validator(), shareKey, proof.share(), proof.a(), proof.b());
+            Scalar first = weights.get(2 * j);
+            Scalar second = weights.get(2 * j + 1);
+            elements.addAll(List.of(proof.a(), shareKey, proof.b(), proof.share()));
+            scalars.addAll(
+                    List.of(first, first.multiply(e), second, second.multiply(e).add(coefficients.get(j))));
+            ofG = ofG.subtract(first.multiply(proof.f()));
+            ofU = ofU.subtract(second.multiply(proof.f()));
+        }
+        elements.addAll(List.of(Element.GENERATOR, u));
+        scalars.addAll(List.of(ofG, ofU));
+        Points points = Group.standard().decode(elements);
+        return points.allValid() && points.weightedSum(scalars).element().equals(total);
+    }
+}

@@ -1,0 +1,155 @@
+package gavel.crypto.tdh2;
+
+import gavel.crypto.group.Element;
+import gavel.crypto.group.FixedBase;
+import gavel.crypto.group.Group;
+import gavel.crypto.group.Points;
+import gavel.crypto.group.Scalar;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.Wire;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Sealing, checking and unmasking. With H the second generator and r, s random, a ciphertext is
+ *
+ * <pre>
+ * u = rG, body = message XOR hash(u, rY), u-bar = rH, w = sG, w-bar = sH, f = s + er
+ * e = hash(Y, label, u, u-bar, w, w-bar, body)
+ * </pre>
+ *
+ * <p>It hides the message but not its length, and it does not say who made it.
+ */
+public final class Tdh2 {
+    public static final int MAX_MESSAGE_BYTES = Digest.SIZE;
+
+    private static final Domain GENERATOR = new Domain("tdh2-generator");
+    private static final Domain MASK = new Domain("tdh2-mask");
+    private static final Domain CHALLENGE = new Domain("tdh2-challenge");
+
+    /** H. It comes from a hash, so nobody knows its logarithm. */
+    public static final Element SECOND_GENERATOR =
+            Group.standard().hashToGroup(Wire.concat(GENERATOR.hash(0), GENERATOR.hash(1)));
+
+    /** Gives each message its label, which may depend on the parts of the ciphertext that exist by then. */
+    @FunctionalInterface
+    public interface Labeller {
+        Digest label(int index, Element u, byte[] body);
+    }
+
+    private Tdh2() {}
+
+    /** Seals each message. {@code random} must be fit for secrets: whoever can predict it can read them. */
+    public static List<Ciphertext> seal(
+            ThresholdKey key, List<byte[]> messages, Labeller labeller, RandomGenerator random) {
+        Group group = Group.standard();
+        FixedBase second = group.fixedBase(SECOND_GENERATOR);
+        int count = messages.size();
+        List<Scalar> r =
+                Stream.generate(() -> Scalar.random(random)).limit(count).toList();
+        List<Scalar> s =
+                Stream.generate(() -> Scalar.random(random)).limit(count).toList();
+        List<Element> u = group.generator().multiply(r).elements();
+        List<Element> k = group.fixedBase(key.key()).multiply(r).elements();
+        List<Element> uBar = second.multiply(r).elements();
+        List<Element> w = group.generator().multiply(s).elements();
+        List<Element> wBar = second.multiply(s).elements();
+
+        List<Ciphertext> sealed = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            byte[] body = unmask(u.get(i), k.get(i), messages.get(i));
+            byte[] proof = new byte[Proof.SIZE];
+            uBar.get(i).write(proof, Proof.U_BAR);
+            w.get(i).write(proof, Proof.W);
+            wBar.get(i).write(proof, Proof.W_BAR);
+            Scalar e = challenge(key, labeller.label(i, u.get(i), body), u.get(i), proof, 0, body);
+            sealed.add(new Ciphertext(u.get(i), Proof.complete(proof, s.get(i).add(e.multiply(r.get(i)))), body));
+        }
+        return sealed;
+    }
+
+    /**
+     * Checks each ciphertext against the label at its position. A ciphertext gets the same verdict alone and in any
+     * batch, and bad ones cost at most what checking each alone would.
+     */
+    public static CheckedCiphertexts check(ThresholdKey key, List<Digest> labels, List<Ciphertext> ciphertexts) {
+        int count = ciphertexts.size();
+        if (labels.size() != count) {
+            throw new IllegalArgumentException(labels.size() + " labels for " + count + " ciphertexts");
+        }
+        byte[] proofs = new byte[count * Proof.SIZE];
+        List<Scalar> e = new ArrayList<>(count);
+        List<Scalar> f = new ArrayList<>(count);
+        BitSet valid = new BitSet(count);
+        for (int i = 0; i < count; i++) {
+            Ciphertext ciphertext = ciphertexts.get(i);
+            int offset = i * Proof.SIZE;
+            ciphertext.proof().write(proofs, offset);
+            valid.set(i, Scalar.isCanonical(proofs, offset + Proof.F));
+            e.add(challenge(key, labels.get(i), ciphertext.u(), proofs, offset, ciphertext.body()));
+            f.add(valid.get(i) ? Scalar.read(proofs, offset + Proof.F) : Scalar.ZERO);
+        }
+
+        Group group = Group.standard();
+        Points u = group.decode(ciphertexts.stream().map(Ciphertext::u).toList());
+        Points uBar = group.decode(proofs, Proof.U_BAR, Proof.SIZE, count);
+        Points w = group.decode(proofs, Proof.W, Proof.SIZE, count);
+        Points wBar = group.decode(proofs, Proof.W_BAR, Proof.SIZE, count);
+        for (Points points : List.of(u, uBar, w, wBar)) {
+            // A bad encoding decodes to the identity, so this refuses both.
+            valid.andNot(points.identities());
+        }
+        valid.and(group.equations(count)
+                .plus(w)
+                .plus(u, e)
+                .minus(group.generator(), f)
+                .holding());
+        valid.and(group.equations(count)
+                .plus(wBar)
+                .plus(uBar, e)
+                .minus(group.fixedBase(SECOND_GENERATOR), f)
+                .holding());
+
+        byte[] kept = new byte[valid.cardinality() * Element.SIZE];
+        for (int i = valid.nextSetBit(0), offset = 0; i >= 0; i = valid.nextSetBit(i + 1), offset += Element.SIZE) {
+            ciphertexts.get(i).u().write(kept, offset);
+        }
+        return new CheckedCiphertexts(key, valid, new Elements(kept));
+    }
+
+    /** The message in a body, given K = xu. A wrong K gives noise, not an error. */
+    public static byte[] unmask(Element u, Element k, byte[] body) {
+        requireFits(body);
+        byte[] input = new byte[2 * Element.SIZE];
+        u.write(input, 0);
+        k.write(input, Element.SIZE);
+        byte[] mask = MASK.start().digest(input);
+        byte[] message = new byte[body.length];
+        for (int i = 0; i < message.length; i++) {
+            message[i] = (byte) (body[i] ^ mask[i]);
+        }
+        return message;
+    }
+
+    static void requireFits(byte[] message) {
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "a sealed message is at most " + MAX_MESSAGE_BYTES + " bytes, not " + message.length);
+        }
+    }
+
+    /** Only the last part varies in length, so the parts need no separators. */
+    private static Scalar challenge(ThresholdKey key, Digest label, Element u, byte[] proof, int offset, byte[] body) {
+        MessageDigest sha = CHALLENGE.start();
+        sha.update(key.key().bytes());
+        sha.update(label.bytes());
+        sha.update(u.bytes());
+        sha.update(proof, offset, Proof.F);
+        return Scalar.reduce(sha.digest(body));
+    }
+}

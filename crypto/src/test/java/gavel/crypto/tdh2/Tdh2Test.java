@@ -1,0 +1,227 @@
+package gavel.crypto.tdh2;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.dkg.Outcome.Done;
+import gavel.crypto.group.Element;
+import gavel.crypto.group.Group;
+import gavel.crypto.group.Points;
+import gavel.crypto.group.Scalar;
+import gavel.crypto.sign.SigningKey;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class Tdh2Test {
+    private static final List<Done> CEREMONY = ceremony(14, 21);
+    static final ThresholdKey KEY = CEREMONY.getFirst().key();
+    private static final int COUNT = 12;
+
+    private final Random random = new Random(2);
+    private final List<Digest> labels =
+            IntStream.range(0, COUNT).mapToObj(i -> new Digest(i, 0, 0, 0)).toList();
+    private final List<byte[]> messages = IntStream.range(0, COUNT)
+            .mapToObj(i -> Wire.concat(1000L + i, 0L, 0L))
+            .toList();
+    private final List<Ciphertext> sealed = Tdh2.seal(KEY, messages, (i, _, _) -> labels.get(i), random);
+    private final CheckedCiphertexts checked = Tdh2.check(KEY, labels, sealed);
+
+    @Test
+    void anyFourteenOpenEveryMessage() {
+        for (int trial = 0; trial < 3; trial++) {
+            List<Integer> validators = range(1, 21);
+            Collections.shuffle(validators, random);
+            assertThat(opened(combine(KEY, validators.subList(0, 14)))).isEqualTo(COUNT);
+        }
+    }
+
+    @Test
+    void thirteenOpenNothing() {
+        assertThatIllegalArgumentException().isThrownBy(() -> new Quorum(KEY, range(1, 13)));
+        ThresholdKey pretended = new ThresholdKey(13, KEY.key(), KEY.shareKeys());
+        Elements guess = combine(pretended, range(1, 13));
+        assertThat(opened(guess)).isZero();
+        Fold fold = checked.fold(guess).orElseThrow();
+        assertThat(fold.provesKeys(proofs(fold, range(1, 13)))).isFalse();
+    }
+
+    @Test
+    void aRepeatOrAnImpossibleNumberIsNoFourteenth() {
+        Fold fold = checked.fold(combine(KEY, range(1, 14))).orElseThrow();
+        ShareProof last = share(14).prove(fold);
+        for (int extra : new int[] {13, 0, -1, 22}) {
+            List<Integer> validators = range(1, 13);
+            validators.add(extra);
+            assertThatIllegalArgumentException().isThrownBy(() -> new Quorum(KEY, validators));
+            List<ShareProof> proofs = proofs(fold, range(1, 13));
+            proofs.add(
+                    extra == 13 ? proofs.getLast() : new ShareProof(extra, last.share(), last.a(), last.b(), last.f()));
+            assertThat(fold.provesKeys(proofs)).isFalse();
+        }
+        assertThatIllegalArgumentException().isThrownBy(() -> new KeyShare(0, Scalar.ONE));
+    }
+
+    @Test
+    void aRepeatedShareUnderAnotherNumberOpensNothing() {
+        List<Points> shares =
+                new ArrayList<>(range(1, 13).stream().map(this::points).toList());
+        shares.add(points(13));
+        assertThat(opened(Elements.of(new Quorum(KEY, range(1, 14)).combine(shares))))
+                .isZero();
+    }
+
+    @Test
+    void aMovedLabelOrAnotherKeyIsRefused() {
+        List<Digest> moved = new ArrayList<>(labels);
+        Collections.swap(moved, 2, 7);
+        CheckedCiphertexts result = Tdh2.check(KEY, moved, sealed);
+        assertThat(result.valid().stream()).containsExactly(0, 1, 3, 4, 5, 6, 8, 9, 10, 11);
+        assertThat(share(1).shares(result).size()).isEqualTo(COUNT - 2);
+        assertThat(Tdh2.check(ceremony(2, 3).getFirst().key(), labels, sealed).validCount())
+                .isZero();
+    }
+
+    @Test
+    void aChangeToAnyByteIsRefusedAndHarmsNoNeighbour() {
+        byte[] good = Wire.encode(sealed.getFirst());
+        int bodyLength = Element.SIZE + Proof.SIZE;
+        List<Ciphertext> mixed = new ArrayList<>();
+        for (int at = 0; at < good.length; at++) {
+            if (at < bodyLength || at >= bodyLength + Integer.BYTES) {
+                byte[] bad = good.clone();
+                bad[at] ^= (byte) (1 << random.nextInt(8));
+                mixed.addAll(List.of(sealed.getFirst(), Wire.decode(Ciphertext.class, bad)));
+            }
+        }
+        CheckedCiphertexts result = Tdh2.check(KEY, Collections.nCopies(mixed.size(), labels.getFirst()), mixed);
+        assertThat(result.valid().stream().toArray())
+                .isEqualTo(IntStream.range(0, mixed.size() / 2).map(i -> 2 * i).toArray());
+    }
+
+    @Test
+    void aResponseAboveTheOrderIsRefused() {
+        BigInteger order = BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+        byte[] proof = sealed.getFirst().proof().bytes();
+        byte[] f = reversed(Arrays.copyOfRange(proof, Proof.F, Proof.SIZE));
+        System.arraycopy(reversed(new BigInteger(1, f).add(order).toByteArray()), 0, proof, Proof.F, Scalar.SIZE);
+        Ciphertext twin = new Ciphertext(
+                sealed.getFirst().u(), Proof.fromBytes(proof), sealed.getFirst().body());
+        assertThat(Tdh2.check(KEY, labels.subList(0, 1), List.of(twin)).validCount())
+                .isZero();
+    }
+
+    @Test
+    void theIdentityIsRefusedThoughItsEquationsHold() {
+        Ciphertext zeros = new Ciphertext(Element.IDENTITY, Proof.fromBytes(new byte[Proof.SIZE]), new byte[24]);
+        CheckedCiphertexts none = Tdh2.check(KEY, labels.subList(0, 1), List.of(zeros));
+        assertThat(none.validCount()).isZero();
+        assertThat(share(3).provedShares(none).verify(none)).isTrue();
+    }
+
+    @Test
+    void aForgedShareIsRefused() {
+        ProvedShares honest = share(5).provedShares(checked);
+        assertThat(honest.verify(checked)).isTrue();
+
+        Elements forged = replaceOne(honest.shares());
+        assertThat(new ProvedShares(forged, honest.proof()).verify(checked)).isFalse();
+        assertThat(new ProvedShares(forged, share(5).prove(checked.fold(forged).orElseThrow())).verify(checked))
+                .isFalse();
+        assertThat(new KeyShare(5, share(6).secret()).provedShares(checked).verify(checked))
+                .isFalse();
+        assertThat(new KeyShare(22, share(6).secret()).provedShares(checked).verify(checked))
+                .isFalse();
+        Elements shorter = new Elements(Arrays.copyOf(forged.packed(), Element.SIZE));
+        assertThat(new ProvedShares(shorter, honest.proof()).verify(checked)).isFalse();
+    }
+
+    @Test
+    void anyQuorumProvesTheRightKeysAndNoneProvesWrongOnes() {
+        Elements keys = combine(KEY, range(1, 14));
+        Fold right = checked.fold(keys).orElseThrow();
+        assertThat(right.provesKeys(proofs(right, range(8, 21)))).isTrue();
+        Fold wrong = checked.fold(replaceOne(keys)).orElseThrow();
+        assertThat(wrong.provesKeys(proofs(wrong, range(8, 21)))).isFalse();
+        assertThat(wrong.provesKeys(proofs(right, range(8, 21)))).isFalse();
+    }
+
+    @Test
+    void aWrongCombinationShowsWhoseSharesWereWrong() {
+        List<Points> shares =
+                new ArrayList<>(range(1, 14).stream().map(this::points).toList());
+        shares.set(3, replaceOne(Elements.of(shares.get(3))).decode(COUNT).orElseThrow());
+        Fold fold = checked.fold(Elements.of(new Quorum(KEY, range(1, 14)).combine(shares)))
+                .orElseThrow();
+        assertThat(range(1, 14))
+                .filteredOn(j -> !fold.agrees(Elements.of(shares.get(j - 1)), share(j).prove(fold)))
+                .containsExactly(4);
+    }
+
+    @Test
+    void aKeyShareNeverPrints() {
+        assertThat(share(1).toString()).isEqualTo("KeyShare[validator=1, secret=Scalar[hidden]]");
+    }
+
+    static KeyShare share(int validator) {
+        return CEREMONY.get(validator - 1).share();
+    }
+
+    static List<Integer> range(int first, int last) {
+        return new ArrayList<>(IntStream.rangeClosed(first, last).boxed().toList());
+    }
+
+    static Elements replaceOne(Elements elements) {
+        byte[] packed = elements.packed().clone();
+        Element.GENERATOR.write(packed, packed.length - Element.SIZE);
+        return new Elements(packed);
+    }
+
+    private static List<Done> ceremony(int threshold, int validators) {
+        Random random = new Random(1);
+        var identities = Stream.generate(() -> SigningKey.generate(random))
+                .limit(validators)
+                .toList();
+        return Ceremony.runInMemory(Digest.ZERO, threshold, identities, random);
+    }
+
+    private static List<ShareProof> proofs(Fold fold, List<Integer> validators) {
+        return new ArrayList<>(
+                validators.stream().map(j -> share(j).prove(fold)).toList());
+    }
+
+    private static byte[] reversed(byte[] bytes) {
+        byte[] reversed = new byte[bytes.length];
+        for (int i = 0; i < bytes.length; i++) {
+            reversed[i] = bytes[bytes.length - 1 - i];
+        }
+        return reversed;
+    }
+
+    private Points points(int validator) {
+        return Group.standard().decode(share(validator).shares(checked).packed());
+    }
+
+    private Elements combine(ThresholdKey key, List<Integer> validators) {
+        return Elements.of(new Quorum(key, validators)
+                .combine(validators.stream().map(this::points).toList()));
+    }
+
+    private long opened(Elements keys) {
+        return IntStream.range(0, COUNT)
+                .filter(i -> Arrays.equals(
+                        messages.get(i),
+                        Tdh2.unmask(
+                                sealed.get(i).u(), keys.get(i), sealed.get(i).body())))
+                .count();
+    }
+}
