@@ -1,0 +1,140 @@
+package gavel.rehearsal.check;
+
+import gavel.rehearsal.record.HistoryRow;
+import gavel.rehearsal.workload.BidRow;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long good, funded bids waited for their receipts, in a form that slices can add up.
+ *
+ * @param timely the good, funded bids that were due early enough to count
+ * @param missed those of them that got no receipt
+ * @param bySecond the timely bids' waits, by the second in which they fell due
+ * @param othersBySecond the same without the day's noisy account. Empty if it has none
+ * @param noisyLongestUs the noisy account's longest wait
+ * @param lateness how long after its time the generator sent each row
+ * @param lastMoments all good, funded bids of the last seconds, by the 10 ms in which they fell due
+ */
+public record Waits(
+        long timely,
+        long missed,
+        Map<Integer, Spread> bySecond,
+        Map<Integer, Spread> othersBySecond,
+        long noisyLongestUs,
+        Spread lateness,
+        Map<Integer, Moment> lastMoments) {
+    static final Waits NONE = new Waits(0, 0, Map.of(), Map.of(), 0, Spread.NONE, Map.of());
+
+    private static final int CALM_MARGIN_MS = 250;
+    private static final int FAULTY_MARGIN_MS = 1_000;
+    private static final int RUSH_SECONDS = 90;
+    private static final int LAST_MOMENTS_MS = 3_000;
+    private static final int MOMENT_MS = 10;
+
+    public record Moment(long bids, long missed) {
+        Moment plus(Moment other) {
+            return new Moment(bids + other.bids, missed + other.missed);
+        }
+    }
+
+    static Waits of(Slice slice, List<HistoryRow> history, boolean calm) {
+        String noisy = slice.workload().day().noisyAccount();
+        BitSet overdrawn = slice.overdrawn();
+        Map<Integer, Histogram> bySecond = new TreeMap<>();
+        Map<Integer, Histogram> othersBySecond = new TreeMap<>();
+        Map<Integer, Moment> lastMoments = new TreeMap<>();
+        Histogram lateness = Spread.histogram();
+        long timely = 0;
+        long missed = 0;
+        long noisyLongestUs = 0;
+        for (int i = 0; i < history.size(); i++) {
+            BidRow bid = slice.bids().get(i);
+            HistoryRow row = history.get(i);
+            lateness.recordValue(Math.max(0, row.sentUs() - bid.atUs()));
+            if (!bid.ordinary() || overdrawn.get(bid.account()) || bid.atMs() >= 0) {
+                continue;
+            }
+            if (bid.atMs() >= -LAST_MOMENTS_MS) {
+                lastMoments.merge(
+                        Math.floorDiv(bid.atMs(), MOMENT_MS) * MOMENT_MS,
+                        new Moment(1, row.acknowledged() ? 0 : 1),
+                        Moment::plus);
+            }
+            if (bid.atMs() > -(calm ? CALM_MARGIN_MS : FAULTY_MARGIN_MS)) {
+                continue;
+            }
+            timely++;
+            if (!row.acknowledged()) {
+                missed++;
+                continue;
+            }
+            long waitUs = Math.max(0, row.answeredUs() - bid.atUs());
+            int second = Math.floorDiv(bid.atMs(), 1000);
+            bySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
+            if (slice.account(bid).name().equals(noisy)) {
+                noisyLongestUs = Math.max(noisyLongestUs, waitUs);
+            } else if (noisy != null) {
+                othersBySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
+            }
+        }
+        return new Waits(
+                timely,
+                missed,
+                spreads(bySecond),
+                spreads(othersBySecond),
+                noisyLongestUs,
+                Spread.of(lateness),
+                lastMoments);
+    }
+
+    Waits plus(Waits other) {
+        return new Waits(
+                timely + other.timely,
+                missed + other.missed,
+                merge(bySecond, other.bySecond, Spread::plus),
+                merge(othersBySecond, other.othersBySecond, Spread::plus),
+                Math.max(noisyLongestUs, other.noisyLongestUs),
+                lateness.plus(other.lateness),
+                merge(lastMoments, other.lastMoments, Moment::plus));
+    }
+
+    /** The 99.9th percentile of the worst second of the rush. */
+    static @Nullable Double rushWaitMs(Map<Integer, Spread> bySecond) {
+        return bySecond.entrySet().stream()
+                .filter(second -> second.getKey() >= -RUSH_SECONDS)
+                .map(second -> second.getValue().percentiles().p999Ms())
+                .max(Double::compare)
+                .orElse(null);
+    }
+
+    /** The time up to which every 10 ms of the last three seconds had 99.9% of its bids acknowledged. */
+    @Nullable
+    Integer lastSafeMomentMs() {
+        Integer safeMs = null;
+        for (Map.Entry<Integer, Moment> moment : new TreeMap<>(lastMoments).entrySet()) {
+            if (moment.getValue().missed * 1000 > moment.getValue().bids) {
+                break;
+            }
+            safeMs = moment.getKey() + MOMENT_MS;
+        }
+        return safeMs;
+    }
+
+    private static Map<Integer, Spread> spreads(Map<Integer, Histogram> histograms) {
+        Map<Integer, Spread> spreads = new TreeMap<>();
+        histograms.forEach((second, histogram) -> spreads.put(second, Spread.of(histogram)));
+        return spreads;
+    }
+
+    private static <T> Map<Integer, T> merge(Map<Integer, T> one, Map<Integer, T> other, BinaryOperator<T> plus) {
+        Map<Integer, T> sum = new TreeMap<>(one);
+        other.forEach((key, value) -> sum.merge(key, value, plus));
+        return sum;
+    }
+}

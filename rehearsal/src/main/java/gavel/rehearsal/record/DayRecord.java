@@ -1,0 +1,117 @@
+package gavel.rehearsal.record;
+
+import gavel.rehearsal.files.CsvReader;
+import gavel.rehearsal.files.CsvWriter;
+import gavel.rehearsal.files.Words;
+import gavel.rehearsal.record.HistoryRow.Answer;
+import gavel.rehearsal.record.ResultRow.Outcome;
+import gavel.rehearsal.record.ResultRow.Sale;
+import gavel.rehearsal.record.RevealedRow.Status;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The record of a day, or of one slice of its accounts. */
+public record DayRecord(
+        List<HistoryRow> history, List<RevealedRow> revealed, List<ResultRow> results, List<BalanceRow> balances) {
+    private static final List<String> HISTORY =
+            List.of("row", "slot", "sent_us", "answered_us", "answer", "reason", "stamp_us", "order");
+    private static final List<String> REVEALED =
+            List.of("lot", "slot", "account", "amount", "deposit", "stamp_us", "order", "status");
+    private static final List<String> RESULTS =
+            List.of("validator", "lot", "seen_us", "outcome", "slot", "account", "price");
+    private static final List<String> BALANCES = List.of("account", "free", "held", "charged");
+    private static final Words<Answer> ANSWERS = new Words<>(Answer.class);
+    private static final Words<Status> STATUSES = new Words<>(Status.class);
+    private static final Words<Outcome> OUTCOMES = new Words<>(Outcome.class);
+
+    public static DayRecord read(Path dir) {
+        return new DayRecord(
+                CsvReader.list(dir.resolve("history.csv"), HISTORY, DayRecord::historyRow),
+                CsvReader.list(dir.resolve("revealed.csv"), REVEALED, DayRecord::revealedRow),
+                CsvReader.list(dir.resolve("results.csv"), RESULTS, DayRecord::resultRow),
+                CsvReader.list(
+                        dir.resolve("balances.csv"),
+                        BALANCES,
+                        row -> new BalanceRow(
+                                row.text("account"), row.whole("free"), row.whole("held"), row.whole("charged"))));
+    }
+
+    public void write(Path dir) throws IOException {
+        Files.createDirectories(dir);
+        CsvWriter.write(
+                dir.resolve("history.csv"),
+                HISTORY,
+                history,
+                (row, out) -> out.row(
+                        row.row(),
+                        row.slot(),
+                        row.sentUs(),
+                        row.answer() == Answer.UNKNOWN ? null : row.answeredUs(),
+                        row.answer(),
+                        row.reason(),
+                        row.acknowledged() ? row.stampUs() : null,
+                        row.order()));
+        CsvWriter.write(
+                dir.resolve("revealed.csv"),
+                REVEALED,
+                revealed,
+                (row, out) -> out.row(
+                        row.lot(),
+                        row.slot(),
+                        row.account(),
+                        row.amount() == RevealedRow.UNOPENED ? null : row.amount(),
+                        row.deposit(),
+                        row.stampUs(),
+                        row.order(),
+                        row.status()));
+        CsvWriter.write(dir.resolve("results.csv"), RESULTS, results, (row, out) -> {
+            Sale sale = row.sale();
+            Long seenUs = row.outcome() == Outcome.SEALED ? null : row.seenUs();
+            if (sale == null) {
+                out.row(row.validator(), row.lot(), seenUs, row.outcome(), "", "", "");
+            } else {
+                out.row(row.validator(), row.lot(), seenUs, row.outcome(), sale.slot(), sale.account(), sale.price());
+            }
+        });
+        CsvWriter.write(
+                dir.resolve("balances.csv"),
+                BALANCES,
+                balances,
+                (row, out) -> out.row(row.account(), row.free(), row.held(), row.charged()));
+    }
+
+    private static HistoryRow historyRow(CsvReader.Row row) {
+        return new HistoryRow(
+                (int) row.whole("row"),
+                Digest.fromHex(row.text("slot")),
+                row.whole("sent_us"),
+                row.wholeOr("answered_us", 0),
+                row.word("answer", ANSWERS),
+                row.text("reason").intern(),
+                row.wholeOr("stamp_us", 0),
+                row.text("order"));
+    }
+
+    private static RevealedRow revealedRow(CsvReader.Row row) {
+        return new RevealedRow(
+                row.text("lot").intern(),
+                Digest.fromHex(row.text("slot")),
+                row.text("account").intern(),
+                row.wholeOr("amount", RevealedRow.UNOPENED),
+                row.whole("deposit"),
+                row.whole("stamp_us"),
+                row.text("order"),
+                row.word("status", STATUSES));
+    }
+
+    private static ResultRow resultRow(CsvReader.Row row) {
+        Outcome outcome = row.word("outcome", OUTCOMES);
+        Sale sale = outcome == Outcome.SOLD
+                ? new Sale(Digest.fromHex(row.text("slot")), row.text("account"), row.cents("price"))
+                : null;
+        return new ResultRow((int) row.whole("validator"), row.text("lot"), row.wholeOr("seen_us", 0), outcome, sale);
+    }
+}

@@ -1,0 +1,23 @@
+package gavel.rehearsal.record;
+
+import gavel.wire.Digest;
+
+/**
+ * A line of {@code history.csv}: what became of one workload row.
+ *
+ * @param answeredUs meaningless if the answer is unknown
+ * @param stampUs meaningless, like {@code order}, unless the answer is acknowledged
+ */
+public record HistoryRow(
+        int row, Digest slot, long sentUs, long answeredUs, Answer answer, String reason, long stampUs, String order) {
+
+    public enum Answer {
+        ACKNOWLEDGED,
+        REFUSED,
+        UNKNOWN
+    }
+
+    public boolean acknowledged() {
+        return answer == Answer.ACKNOWLEDGED;
+    }
+}

@@ -1,0 +1,4 @@
+package gavel.rehearsal.workload;
+
+/** A line of {@code accounts.csv}. */
+public record AccountRow(String name, long funds) {}

@@ -1,0 +1,117 @@
+package gavel.rehearsal.workload;
+
+import gavel.rehearsal.files.CsvReader;
+import gavel.rehearsal.files.CsvWriter;
+import gavel.rehearsal.files.Words;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A line of {@code faults.csv}.
+ *
+ * @param validators counted from 1
+ * @param afterLeader further validators, each as a number of places after the log's leader: 0 is the leader
+ */
+public record Fault(long atMs, Action action, List<Integer> validators, List<Integer> afterLeader, String value) {
+    public static final List<String> LIES = List.of("bad_shares", "equivocate", "omit", "late", "stall", "bad_blind");
+
+    private static final List<String> COLUMNS = List.of("at_ms", "action", "validators", "value");
+    private static final Words<Action> ACTIONS = new Words<>(Action.class);
+    private static final Pattern NAMED = Pattern.compile("(\\d{1,9})|leader(?:\\+(\\d{1,9}))?");
+
+    public enum Action {
+        KILL,
+        START,
+        WIPE,
+        SNAPSHOT,
+        ROLLBACK,
+        PAUSE,
+        RESUME,
+        SLOW,
+        ISOLATE,
+        HEAL,
+        SKEW,
+        LIE
+    }
+
+    /** The value of a {@code slow} or {@code skew}. */
+    public long number() {
+        return Long.parseLong(value);
+    }
+
+    /** This fault with every validator named by number, given who leads the log. */
+    public Fault resolve(int leader, int validatorCount) {
+        Stream<Integer> relative = afterLeader.stream().map(places -> (leader - 1 + places) % validatorCount + 1);
+        return new Fault(
+                atMs,
+                action,
+                Stream.concat(validators.stream(), relative).distinct().toList(),
+                List.of(),
+                value);
+    }
+
+    /** Reads a schedule. A missing file is an empty one. */
+    public static List<Fault> read(Path file, int validatorCount) {
+        List<Fault> faults = new ArrayList<>();
+        if (Files.exists(file)) {
+            CsvReader.forEach(file, COLUMNS.subList(0, 3), row -> {
+                Fault fault = parse(row, validatorCount);
+                if (!faults.isEmpty() && fault.atMs < faults.getLast().atMs) {
+                    throw new IllegalArgumentException("rows must be sorted by at_ms");
+                }
+                faults.add(fault);
+            });
+        }
+        return List.copyOf(faults);
+    }
+
+    public static void write(Path file, List<Fault> faults) throws IOException {
+        CsvWriter.write(
+                file, COLUMNS, faults, (fault, out) -> out.row(fault.atMs, fault.action, fault.names(), fault.value));
+    }
+
+    public String names() {
+        return Stream.concat(
+                        validators.stream().map(String::valueOf),
+                        afterLeader.stream().map(places -> places == 0 ? "leader" : "leader+" + places))
+                .collect(Collectors.joining(" "));
+    }
+
+    private static Fault parse(CsvReader.Row row, int validatorCount) {
+        Action action = row.word("action", ACTIONS);
+        List<Integer> validators = new ArrayList<>();
+        List<Integer> afterLeader = new ArrayList<>();
+        String names = row.text("validators").strip();
+        for (String name : names.isEmpty() && action == Action.HEAL ? new String[0] : names.split(" +", -1)) {
+            Matcher named = NAMED.matcher(name);
+            if (!named.matches()) {
+                throw row.wrong("validators", "numbers, leader or leader+N, with spaces between");
+            }
+            if (named.group(1) == null) {
+                afterLeader.add(named.group(2) == null ? 0 : Integer.parseInt(named.group(2)));
+            } else {
+                validators.add(Integer.parseInt(name));
+            }
+        }
+        if (validators.stream().anyMatch(validator -> validator < 1 || validator > validatorCount)) {
+            throw row.wrong("validators", "from 1 to " + validatorCount);
+        }
+        if (action == Action.SLOW && (row.whole("value") < 1 || row.whole("value") > 100)) {
+            throw row.wrong("value", "from 1 to 100");
+        }
+        if (action == Action.LIE && !LIES.contains(row.text("value"))) {
+            throw row.wrong("value", "one of " + String.join(", ", LIES));
+        }
+        if (action == Action.SKEW) {
+            Workload.millis(row, "value");
+        }
+        return new Fault(Workload.millis(row, "at_ms"), action, validators, afterLeader, row.text("value"));
+    }
+}

@@ -1,0 +1,4 @@
+package gavel.rehearsal.workload;
+
+/** A line of {@code lots.csv}. */
+public record LotRow(String name, long reserve) {}

@@ -1,0 +1,52 @@
+package gavel.rehearsal.workload;
+
+/**
+ * Everything that decides a generated day's bids.
+ *
+ * @param scale 1 is the standard day
+ * @param biddingMs how long bidding lasts. The standard day's curve is squeezed or stretched to fit
+ * @param steady whether the bids come at one rate instead of rushing to the close
+ * @param burst extra good bids that one account sends in one instant, 5 s before the close
+ * @param flood extra forged bids a second from that account, through the last 10 s
+ * @param amendPercent the percentage of rows that replace or withdraw an earlier one
+ */
+public record Recipe(
+        double scale, long seed, int biddingMs, boolean steady, int burst, int flood, double amendPercent) {
+    public static final int STANDARD_BIDS = 1_500_000;
+    public static final int STANDARD_BIDDING_MS = 120_000;
+
+    public Recipe {
+        if (!(scale * STANDARD_BIDS >= 1 && scale <= 100)) {
+            throw new IllegalArgumentException("the scale must give at least one bid, and be at most 100");
+        }
+        if (biddingMs < 1000 || biddingMs > 3_600_000) {
+            throw new IllegalArgumentException("bidding must last from a second to an hour");
+        }
+        if (burst < 0 || flood < 0 || burst > 1_000_000 || flood > 1_000_000) {
+            throw new IllegalArgumentException("a burst or a flood must be from 0 to 1,000,000 bids");
+        }
+        if (!(amendPercent >= 0 && amendPercent <= 50)) {
+            throw new IllegalArgumentException("from 0 to 50 percent of the rows can be amendments");
+        }
+    }
+
+    public static Recipe standard(double scale, long seed) {
+        return new Recipe(scale, seed, STANDARD_BIDDING_MS, false, 0, 0, 0);
+    }
+
+    int bids() {
+        return (int) Math.round(STANDARD_BIDS * scale);
+    }
+
+    int accounts() {
+        return (int) Math.max(4, Math.round(40_000 * scale));
+    }
+
+    int lots() {
+        return (int) Math.max(2, Math.round(2_000 * scale));
+    }
+
+    boolean noisy() {
+        return burst > 0 || flood > 0;
+    }
+}

@@ -1,0 +1,2 @@
+/** One auction day to replay: its files, the standard day, and fault schedules. */
+package gavel.rehearsal.workload;

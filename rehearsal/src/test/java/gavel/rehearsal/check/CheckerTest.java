@@ -1,0 +1,306 @@
+package gavel.rehearsal.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.record.DayRecord;
+import gavel.rehearsal.record.Usage;
+import gavel.rehearsal.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts from a small day worked out on paper, plants one wrong thing at a time, and expects it to be named. */
+class CheckerTest {
+    private static final String SEALED_RESULTS = """
+            validator,lot,seen_us,outcome,slot,account,price
+            1,east,,sealed,,,
+            1,west,,sealed,,,
+            2,east,,sealed,,,
+            2,west,,sealed,,,
+            """;
+
+    private final Map<String, String> files = new HashMap<>();
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void aRightDay() {
+        files.put("day.json", "{\"validators\":4,\"threshold\":3,\"opens_ms\":-9000,\"ends_ms\":90000}");
+        files.put("lots.csv", "lot,reserve\neast,50\nwest,90\n");
+        files.put("accounts.csv", "account,funds\nann,1000\nbob,1000\ncy,150\n");
+        files.put("faults.csv", "at_ms,action,validators,value\n-8500,kill,4,\n");
+        files.put("bids.csv", """
+                at_ms,account,lot,amount,deposit,flaw
+                -8000,ann,east,70,100,
+                -7000,bob,east,70,100,resend
+                -6000,bob,east,101,100,
+                -5000,cy,west,80,100,
+                -4000,cy,east,99,100,
+                -3000,ann,east,99,100,unopenable
+                -2000,ann,east,99,100,bad_signature
+                -1500,bob,east,60,100,
+                100,bob,east,99,100,
+                """);
+        files.put("history.csv", """
+                row,slot,sent_us,answered_us,answer,reason,stamp_us,order
+                1,#1,-8000000,-7950000,acknowledged,,-7990000,a
+                2,#2,-7000000,-6900000,acknowledged,,-6990000,b
+                3,#3,-6000000,-5950000,acknowledged,,-5990000,c
+                4,#4,-5000000,-4950000,acknowledged,,-4990000,d
+                5,#5,-4000000,-3950000,acknowledged,,-3990000,e
+                6,#6,-3000000,-2950000,acknowledged,,-2990000,f
+                7,#7,-2000000,-1950000,refused,bad_signature,,
+                8,#8,-1500000,,unknown,,,
+                9,#9,100000,900000,refused,closed,,
+                """);
+        files.put("revealed.csv", """
+                lot,slot,account,amount,deposit,stamp_us,order,status
+                east,#1,ann,70,100,-7990000,a,won
+                east,#2,bob,70,100,-6990000,b,lost
+                east,#3,bob,101,100,-5990000,c,over_deposit
+                west,#4,cy,80,100,-4990000,d,lost
+                east,#5,cy,,100,-3990000,e,unfunded
+                east,#6,ann,,100,-2990000,f,unopenable
+                """);
+        files.put("results.csv", """
+                validator,lot,seen_us,outcome,slot,account,price
+                1,east,700000,sold,#1,ann,70
+                1,west,800000,unsold,,,
+                2,east,900000,sold,#1,ann,70
+                2,west,900000,unsold,,,
+                3,east,950000,sold,#1,ann,70
+                3,west,950000,unsold,,,
+                """);
+        files.put("balances.csv", "account,free,held,charged\nann,930,0,70\nbob,1000,0,0\ncy,150,0,0\n");
+    }
+
+    @Test
+    void aRightDayPassesWithItsFigures() throws IOException {
+        Verdict verdict = verdict();
+
+        assertThat(verdict.breaches().examples()).isEmpty();
+        assertThat(verdict.passed()).isTrue();
+        assertThat(verdict.rushWaitMs()).isCloseTo(100, within(0.1));
+        assertThat(verdict.missedBids()).isEqualTo(1);
+        assertThat(verdict.timeToResultsMs()).isEqualTo(800);
+        assertThat(verdict.cpuPerBidUs()).isCloseTo(2_000, within(0.1));
+    }
+
+    @Test
+    void aLostBid() throws IOException {
+        change("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost\n", "");
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void aBidRevealedTwice() throws IOException {
+        add("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost");
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void anInventedBid() throws IOException {
+        add("revealed.csv", "east,#0,bob,10,100,-990000,g,lost");
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void aChangedAmount() throws IOException {
+        change("revealed.csv", "#2,bob,70", "#2,bob,69");
+        expect(Promise.SAVED);
+    }
+
+    @Test
+    void aRefusedBidThatCounts() throws IOException {
+        change("history.csv", ",,unknown,", ",-1400000,refused,busy");
+        add("revealed.csv", "east,#8,bob,60,100,-1490000,g,lost");
+        expect(Promise.REFUSED);
+    }
+
+    @Test
+    void anUnansweredBidMayCount() throws IOException {
+        add("revealed.csv", "east,#8,bob,60,100,-1490000,g,lost");
+        expect();
+    }
+
+    @Test
+    void aLateBidThatCounts() throws IOException {
+        change("bids.csv", "100,bob,east,99", "100,bob,east,9");
+        change("history.csv", "refused,closed,,", "acknowledged,,-1,g");
+        add("revealed.csv", "east,#9,bob,9,100,-1,g,lost");
+        expect(Promise.CLOSED);
+    }
+
+    @Test
+    void aRankLaterThanTheReceipt() throws IOException {
+        change("revealed.csv", "-2990000,f", "-2990000,g");
+        expect(Promise.ORDER);
+    }
+
+    @Test
+    void anOrderThatClientsSawOtherwise() throws IOException {
+        change(
+                "history.csv",
+                "-6000000,-5950000,acknowledged,,-5990000,c",
+                "-6899999,-5950000,acknowledged,,-6900200,ab");
+        change("history.csv", "-6990000,b", "-6900100,b");
+        change("revealed.csv", "-5990000,c", "-6900200,ab");
+        change("revealed.csv", "-6990000,b", "-6900100,b");
+        assertThat(verdict().breaches().examples())
+                .singleElement()
+                .asString()
+                .contains("row 2 was answered before row 3");
+    }
+
+    @Test
+    void aWrongStatus() throws IOException {
+        change("revealed.csv", "cy,,100,-3990000,e,unfunded", "cy,99,100,-3990000,e,lost");
+        expect(Promise.STATUS);
+    }
+
+    @Test
+    void aTieThatGoesToTheLaterBid() throws IOException {
+        change("results.csv", "#1,ann", "#2,bob");
+        change("revealed.csv", "a,won", "a,lost");
+        change("revealed.csv", "b,lost", "b,won");
+        change("balances.csv", "ann,930,0,70\nbob,1000,0,0", "ann,1000,0,0\nbob,930,0,70");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void aSaleBelowTheReserve() throws IOException {
+        change("results.csv", "unsold,,,", "sold,#4,cy,80");
+        change("revealed.csv", "d,lost", "d,won");
+        change("balances.csv", "cy,150,0,0", "cy,70,0,80");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void noSaleAtTheReserve() throws IOException {
+        change("lots.csv", "west,90", "west,80");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void validatorsThatDisagree() throws IOException {
+        change("results.csv", "3,east,950000,sold,#1,ann", "3,east,950000,sold,#2,bob");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void aDepositNotReturned() throws IOException {
+        change("balances.csv", "bob,1000,0,0", "bob,900,100,0");
+        expect(Promise.MONEY);
+    }
+
+    @Test
+    void aResultBeforeTheClose() throws IOException {
+        change("results.csv", "700000", "-700000");
+        expect(Promise.SEALED);
+    }
+
+    @Test
+    void resultsThatComeTooLate() throws IOException {
+        change("results.csv", "950000", "30000001");
+        expect(Promise.PROGRESS);
+    }
+
+    @Test
+    void aValidatorWithoutResultLines() throws IOException {
+        add("faults.csv", "-100,start,4,");
+        expect(Promise.COMPLETE);
+    }
+
+    @Test
+    void resultsWithoutAQuorum() throws IOException {
+        add("faults.csv", "-100,isolate,1,");
+        expect(Promise.SEALED);
+    }
+
+    @Test
+    void resultsAreTimedFromTheQuorumsReturn() throws IOException {
+        add("faults.csv", "-100,pause,3,\n500,resume,3,");
+        expect();
+        assertThat(verdict().timeToResultsMs()).isEqualTo(300);
+    }
+
+    @Test
+    void sealedLotsHoldTheDeposits() throws IOException {
+        add("faults.csv", "-100,kill,3,");
+        files.put("results.csv", SEALED_RESULTS);
+        files.put("revealed.csv", files.get("revealed.csv").lines().findFirst().orElseThrow());
+        files.put("balances.csv", "account,free,held,charged\nann,800,200,0\nbob,700,300,0\ncy,50,100,0\n");
+        expect();
+
+        change("balances.csv", "ann,800,200", "ann,900,100");
+        expect(Promise.MONEY);
+    }
+
+    @Test
+    void aWithdrawnBidThatWins() throws IOException {
+        change("bids.csv", "deposit,flaw", "deposit,flaw,withdraws");
+        change("bids.csv", "-1500,bob,east,60,100,", "-1500,ann,east,,,,1");
+        add("revealed.csv", "east,#8,ann,,0,-1490000,g,withdrawn");
+        expect(Promise.STATUS, Promise.WINNER, Promise.MONEY);
+    }
+
+    private void change(String file, String from, String to) {
+        assertThat(files.get(file)).contains(from);
+        files.put(file, files.get(file).replace(from, to));
+    }
+
+    private void add(String file, String line) {
+        files.merge(file, line + "\n", String::concat);
+    }
+
+    private void expect(Promise... broken) throws IOException {
+        Breaches breaches = verdict().breaches();
+        assertThat(breaches.counts().keySet()).as("%s", breaches.examples()).containsExactlyInAnyOrder(broken);
+    }
+
+    /** Checks the day in two slices, through their files, so that the merge is tested too. */
+    private Verdict verdict() throws IOException {
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            Files.writeString(dir.resolve(file.getKey()), file.getValue().replace("#", "0".repeat(63)));
+        }
+        DayRecord.read(dir).write(dir);
+        DayRecord whole = DayRecord.read(dir);
+        Workload workload = Workload.read(dir);
+        Timeline timeline = new Timeline(workload.day(), workload.faults());
+        List<Findings> findings = new ArrayList<>();
+        for (Set<String> names : List.of(Set.of("ann"), Set.of("bob", "cy"))) {
+            BitSet accounts = new BitSet();
+            IntStream.range(0, 3)
+                    .filter(i -> names.contains(workload.accounts().get(i).name()))
+                    .forEach(accounts::set);
+            Slice slice = new Slice(workload, accounts, workload.bids().where(bid -> accounts.get(bid.account())));
+            DayRecord part = new DayRecord(
+                    slice.bids().stream()
+                            .map(bid -> whole.history().get(bid.row() - 1))
+                            .toList(),
+                    whole.revealed().stream()
+                            .filter(row -> names.contains(row.account()))
+                            .toList(),
+                    whole.results(),
+                    whole.balances());
+            JsonFiles.write(dir.resolve("findings.json"), SliceCheck.run(slice, part, timeline, 1, 1));
+            findings.add(JsonFiles.read(dir.resolve("findings.json"), Findings.class));
+        }
+        Usage usage = new Usage(1, 0, new TreeMap<>(Map.of(0L, 5L, 1_000L, 18L, 2_000L, 99L)), 100, 0);
+        return Verdict.merge(timeline, findings, List.of(usage), 1);
+    }
+}

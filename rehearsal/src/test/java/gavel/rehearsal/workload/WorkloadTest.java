@@ -1,0 +1,99 @@
+package gavel.rehearsal.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import gavel.rehearsal.files.BadFileException;
+import gavel.rehearsal.workload.BidRow.Flaw;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WorkloadTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void theStandardDayHasItsStatedShape() {
+        Workload day = StandardDay.make(Recipe.standard(1, 7), 21, 14, Scenario.CALM);
+        List<BidRow> bids = day.bids().where(_ -> true);
+
+        assertThat(bids.size()).isEqualTo(1_500_000);
+        assertThat(day.accounts().size()).isEqualTo(40_000);
+        assertThat(day.lots().size()).isEqualTo(2_000);
+        assertThat(share(bids, bid -> bid.atMs() >= -90_000 && bid.atMs() < 0)).isCloseTo(0.80, within(0.01));
+        assertThat(share(bids, bid -> bid.atMs() >= -1_000 && bid.atMs() < 0) * bids.size())
+                .isCloseTo(53_000, within(500.0));
+        assertThat(share(bids, bid -> bid.lot() == 0)).isCloseTo(0.10, within(0.005));
+        assertThat(share(bids, bid -> bid.account() == 0)).isCloseTo(0.05, within(0.005));
+        assertThat(share(bids, bid -> bid.flaw() == Flaw.RESEND)).isCloseTo(0.02, within(0.002));
+        assertThat(share(bids, bid -> !bid.ordinary() || bid.amount() > bid.deposit()))
+                .isCloseTo(0.008, within(0.001));
+        assertThat(share(bids, bid -> bid.atMs() >= 0)).isPositive();
+        assertThat(Collections.max(bids.stream()
+                        .collect(Collectors.groupingBy(
+                                bid -> bid.atMs() * 100_000L + bid.account(), Collectors.counting()))
+                        .values()))
+                .isGreaterThan(2_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aDayReadsBackAsItWasWritten(Scenario scenario) throws IOException {
+        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10), 21, 14, scenario);
+        written.write(dir.resolve("whole"));
+        written.writeWithoutBids(dir.resolve("recipe"));
+
+        for (String folder : List.of("whole", "recipe")) {
+            Workload read = Workload.read(dir.resolve(folder));
+            assertThat(read.day()).isEqualTo(written.day());
+            assertThat(read.lots()).isEqualTo(written.lots());
+            assertThat(read.accounts()).isEqualTo(written.accounts());
+            assertThat(read.faults()).isEqualTo(written.faults());
+            assertThat(read.bids().where(_ -> true)).isEqualTo(written.bids().where(_ -> true));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            day.json     | {"validators":4,"threshold":2,"opens_ms":-1,"ends_ms":1} | threshold must be more than half
+            day.json     | {"validators":4,"threshold":3,"ends_ms":1}               | opens_ms must be negative
+            lots.csv     | lot;a                                         | no column named reserve
+            lots.csv     | lot,reserve;a,1;a,2                           | row 2: lot a is listed twice
+            accounts.csv | account,funds;=x,1                            | row 1: account must be 1 to 64 letters
+            accounts.csv | account,funds;x,9007199254740993              | funds must be from 0 to 2^53
+            bids.csv     | at_ms,account,lot,amount,deposit;-1,y,a,1,1   | account must be listed in accounts.csv
+            bids.csv     | at_ms,account,lot,amount,deposit;-1,x,a,1.5,1 | amount must be a whole number
+            bids.csv     | at_ms,account,lot,amount,deposit;-1,x,a,1,1;-2,x,a,1,1    | row 2: rows must be sorted
+            bids.csv     | at_ms,account,lot,amount,deposit,flaw;-1,x,a,1,1,copied   | needs an earlier ordinary row
+            bids.csv     | at_ms,account,lot,amount,deposit,withdraws;-1,x,a,,,1     | the number of an earlier row
+            faults.csv   | at_ms,action,validators,value;0,kill,5,       | validators must be from 1 to 4
+            faults.csv   | at_ms,action,validators,value;0,melt,1,       | action must be one of kill, start
+            faults.csv   | at_ms,action,validators,value;0,slow,1,0      | value must be from 1 to 100
+            """)
+    void anErrorNamesTheFileAndTheCause(String file, String lines, String cause) throws IOException {
+        Files.writeString(dir.resolve("day.json"), "{\"validators\":4,\"threshold\":3,\"opens_ms\":-9,\"ends_ms\":9}");
+        Files.writeString(dir.resolve("lots.csv"), "\uFEFFlot,reserve,note\r\na,1,extra\r\n");
+        Files.writeString(dir.resolve("accounts.csv"), "funds,account\n1,x\n");
+        Files.writeString(dir.resolve("bids.csv"), "at_ms,account,lot,amount,deposit,flaw\n");
+        Files.writeString(dir.resolve(file), lines.replace(';', '\n'));
+
+        assertThatThrownBy(() -> Workload.read(dir).bids().forEach(_ -> {}))
+                .isInstanceOf(BadFileException.class)
+                .hasMessageContainingAll(file, cause);
+    }
+
+    private static double share(List<BidRow> bids, Predicate<BidRow> which) {
+        return (double) bids.stream().filter(which).count() / bids.size();
+    }
+}
