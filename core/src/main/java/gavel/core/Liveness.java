@@ -1,0 +1,74 @@
+package gavel.core;
+
+import gavel.protocol.Cluster;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Which processes of this shard were heard from lately. It is a hint for speed: no safety rule may rest on it. */
+public final class Liveness {
+    public static final Duration HEARTBEAT = Duration.ofMillis(250);
+    private static final long SILENT_NS = Duration.ofMillis(800).toNanos();
+
+    private final Cluster cluster;
+    private final int self;
+    private final Host host;
+    private final long[] heardNs;
+    private final long[] clockAheadNs;
+    private final boolean[] active;
+    private int turn;
+
+    Liveness(Cluster cluster, int self, Host host) {
+        this.cluster = cluster;
+        this.self = self;
+        this.host = host;
+        this.heardNs = new long[cluster.size() + 1];
+        this.clockAheadNs = new long[cluster.size() + 1];
+        this.active = new boolean[cluster.size() + 1];
+        this.turn = self;
+        Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
+    }
+
+    void heard(int validator) {
+        heardNs[validator] = host.monotonicNs();
+    }
+
+    void heartbeat(int validator, long wallNs, boolean isActive) {
+        clockAheadNs[validator] = wallNs - host.wallNs();
+        active[validator] = isActive;
+    }
+
+    public boolean alive(int validator) {
+        return validator == self || host.monotonicNs() - heardNs[validator] < SILENT_NS;
+    }
+
+    /** Whether it is alive and last said that it has finished recovery. */
+    public boolean voting(int validator) {
+        return alive(validator) && active[validator];
+    }
+
+    /** How far its clock was ahead of this one at its last heartbeat, less the time that took to arrive. */
+    public long clockAheadNs(int validator) {
+        return clockAheadNs[validator];
+    }
+
+    /** The validators that are alive, this one included. */
+    public List<Integer> living() {
+        return IntStream.rangeClosed(1, cluster.size())
+                .filter(this::alive)
+                .boxed()
+                .toList();
+    }
+
+    /** Another validator each time, in turn, passing over the silent unless all are. */
+    public int nextOther() {
+        for (int tried = 0; tried <= cluster.size() || turn == self; tried++) {
+            turn = turn % cluster.size() + 1;
+            if (turn != self && alive(turn)) {
+                break;
+            }
+        }
+        return turn;
+    }
+}

@@ -1,0 +1,130 @@
+package gavel.core;
+
+import gavel.core.message.Message;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Vote;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** This process as all of its state machines see it: who it is, whom it hears, and whether it may vote yet. */
+public final class Self {
+    private final Cluster cluster;
+    private final Peer peer;
+    private final SigningKey identity;
+    private final Host host;
+    private final List<Peer> shardPeers;
+    private final Liveness liveness;
+    private Boots boots;
+    private boolean active;
+
+    public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
+        this.cluster = cluster;
+        this.peer = peer;
+        this.identity = identity;
+        this.host = host;
+        this.shardPeers = IntStream.rangeClosed(1, cluster.size())
+                .mapToObj(validator -> new Peer(validator, peer.shard()))
+                .toList();
+        this.liveness = new Liveness(cluster, peer.validator(), host);
+        this.boots = Boots.none(cluster.size());
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    public Peer peer() {
+        return peer;
+    }
+
+    public int validator() {
+        return peer.validator();
+    }
+
+    public int shard() {
+        return peer.shard();
+    }
+
+    public SigningKey identity() {
+        return identity;
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    public Store store() {
+        return host.store();
+    }
+
+    public Liveness liveness() {
+        return liveness;
+    }
+
+    public Boots boots() {
+        return boots;
+    }
+
+    /** False from each start until recovery ends. Until then the process serves its peers and does nothing else. */
+    public boolean active() {
+        return active;
+    }
+
+    /** For recovery alone. */
+    public void learnBoot(int validator, int number) {
+        boots = boots.with(validator, number);
+    }
+
+    /** For recovery alone. */
+    public void activate() {
+        active = true;
+    }
+
+    public Vote vote(Digest statement) {
+        return vote(statement, host.wallNs());
+    }
+
+    /**
+     * Signs with the boots known now. Call it in the same event as the decision to vote, and hold the vote back until
+     * the store has synced: signing later could claim knowledge that the decision did not have.
+     */
+    public Vote vote(Digest statement, long timeNs) {
+        if (!active) {
+            throw new IllegalStateException("a vote before recovery has ended");
+        }
+        return Vote.cast(cluster, shard(), statement, validator(), timeNs, boots, identity);
+    }
+
+    /** Sends to a validator's process in this shard. */
+    public void send(int validator, Message message) {
+        send(shardPeers.get(validator - 1), message);
+    }
+
+    public void send(Peer to, Message message) {
+        host.send(List.of(to), message);
+    }
+
+    /** Sends to every process of this shard, this one included. */
+    public void broadcast(Message message) {
+        host.send(shardPeers, message);
+    }
+
+    /** Every process of this shard, this one included. */
+    public List<Peer> shardPeers() {
+        return shardPeers;
+    }
+
+    /** Runs {@code step} once in each {@code period}, for as long as it returns true. */
+    public void repeat(Duration period, BooleanSupplier step) {
+        host.after(period, () -> {
+            if (step.getAsBoolean()) {
+                repeat(period, step);
+            }
+        });
+    }
+}

@@ -1,0 +1,23 @@
+package gavel.core.lane;
+
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import java.util.List;
+
+/** What the opening and the tally see of one auction's lanes: the batches that are certain to be in the cut. */
+public interface FirmLanes {
+    /** Every lane known so far, in order. Some may end with no firm batch. */
+    List<LaneId> lanes();
+
+    /**
+     * The lane's batches from number 1 on that have a receipt or are under the logged cut, and are held here with their
+     * signatures checked. The list only grows. It is a live view, so copy what a job needs.
+     */
+    List<CheckedBatch> firm(LaneId lane);
+
+    /** Whether this shard's cut is in the log and {@link #firm} has all that it holds of this lane. */
+    boolean complete(LaneId lane);
+
+    /** Whether this shard's cut is in the log and every lane is complete. */
+    boolean complete();
+}

@@ -1,0 +1,21 @@
+package gavel.core.message;
+
+import gavel.wire.Tag;
+
+/**
+ * What one process sends another. Tags: 1-19 recovery, 20-49 lanes and the close, 50-89 the log, 90-129 opening,
+ * 130-159 tallies. Any field may be a lie, so a handler checks every index and size before it uses it.
+ */
+public sealed interface Message permits Message.Heartbeat, RecoveryMessage, LaneMessage {
+    /** No encoded message is longer. */
+    int MAX_BYTES = 32 << 20;
+
+    /** Whether it travels on the peer's second connection, where it cannot delay a vote. */
+    default boolean bulk() {
+        return false;
+    }
+
+    /** @param active whether the sender has finished recovery */
+    @Tag(1)
+    record Heartbeat(long wallNs, boolean active) implements Message {}
+}

@@ -1,0 +1,77 @@
+package gavel.protocol;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.util.List;
+
+/**
+ * What the organisations agree on before the key ceremony.
+ *
+ * @param epoch 1 at first, and one more with each change of members, key or shard count
+ * @param threshold the quorum size q, which stores a bid, records a close and opens
+ * @param members validator 1 first
+ */
+public record Roster(String name, int epoch, int threshold, int shards, VerifyingKey exchange, List<Member> members) {
+    public static final int MAX_VALIDATORS = 31;
+    public static final int MAX_SHARDS = 64;
+    private static final Domain ID = new Domain("roster");
+
+    /** Where one process listens. */
+    public record Endpoint(String host, int peerPort, int apiPort) {}
+
+    /**
+     * One organisation.
+     *
+     * @param tlsPin the SHA-256 of its TLS public key (SubjectPublicKeyInfo)
+     * @param endpoints one for each shard
+     */
+    public record Member(String name, VerifyingKey identity, Digest tlsPin, List<Endpoint> endpoints) {
+        public Member {
+            Names.check("validator", name);
+            endpoints = List.copyOf(endpoints);
+        }
+    }
+
+    public Roster {
+        Names.check("cluster", name);
+        members = List.copyOf(members);
+        int n = members.size();
+        if (n < 2 || n > MAX_VALIDATORS) {
+            throw new IllegalArgumentException("a cluster has 2 to " + MAX_VALIDATORS + " validators, not " + n);
+        }
+        if (threshold > n || threshold <= n / 2) {
+            throw new IllegalArgumentException("the threshold for " + n + " validators is from " + (n / 2 + 1) + " to "
+                    + n + ", not " + threshold);
+        }
+        if (shards < 1 || shards > MAX_SHARDS) {
+            throw new IllegalArgumentException("a cluster has 1 to " + MAX_SHARDS + " shards, not " + shards);
+        }
+        if (epoch < 1) {
+            throw new IllegalArgumentException("epochs count from 1, not " + epoch);
+        }
+        if (members.stream().map(Member::identity).distinct().count() != n
+                || members.stream().map(Member::tlsPin).distinct().count() != n) {
+            throw new IllegalArgumentException("two validators have the same key");
+        }
+        for (Member member : members) {
+            if (member.endpoints().size() != shards) {
+                throw new IllegalArgumentException(
+                        member.name() + " needs one endpoint for each of " + shards + " shards");
+            }
+        }
+    }
+
+    /** The fingerprint. It leaves addresses out, so that a process can move. */
+    public Digest id() {
+        Digest id = ID.hash(name, epoch, threshold, shards, exchange);
+        for (Member member : members) {
+            id = ID.hash(id, member.name(), member.identity(), member.tlsPin());
+        }
+        return id;
+    }
+
+    public Member member(int validator) {
+        return members.get(validator - 1);
+    }
+}

@@ -1,0 +1,33 @@
+package gavel.protocol.api;
+
+/** Why a validator refuses an entry. New reasons go at the end. */
+public enum Reason {
+    UNKNOWN_AUCTION("no such auction is listed"),
+    UNKNOWN_LOT("the auction has no such lot"),
+    UNKNOWN_ACCOUNT("no account may bid in this auction with this key"),
+    WRONG_SHARD("the account lives in another shard"),
+    BAD_SIGNATURE("the signature does not verify"),
+    BAD_PROOF("the ciphertext's proof does not verify for this slot"),
+    INSUFFICIENT_FUNDS("the deposit is more than the account has free"),
+    TOO_MANY_BIDS("the account has reached its limit of entries in this auction"),
+    CLOSED("the auction has closed"),
+    CANCELLED("the auction was cancelled"),
+    BUSY("this validator has more than it can take now"),
+    NO_QUORUM("this validator does not reach a quorum"),
+    NOT_READY("this validator is still catching up");
+
+    private final String explanation;
+
+    Reason(String explanation) {
+        this.explanation = explanation;
+    }
+
+    public String explanation() {
+        return explanation;
+    }
+
+    /** Whether the refusal is about the validator and not the entry, so that the client should go elsewhere. */
+    public boolean isAboutValidator() {
+        return this == BUSY || this == NO_QUORUM || this == NOT_READY;
+    }
+}

@@ -1,0 +1,26 @@
+package gavel.protocol.bid;
+
+import gavel.protocol.Money;
+import java.nio.ByteBuffer;
+
+/** The plaintext of a bid or a reserve: the cents, then 16 zero bytes that a wrong key or a garbage body destroys. */
+public final class Amounts {
+    public static final int SIZE = 24;
+
+    /** In place of the cents, where there are none. */
+    public static final long UNOPENABLE = -1;
+
+    private Amounts() {}
+
+    public static byte[] encode(Money amount) {
+        return ByteBuffer.allocate(SIZE).putLong(amount.cents()).array();
+    }
+
+    /** The cents in an unmasked body, or {@link #UNOPENABLE}. */
+    public static long decode(byte[] plaintext) {
+        ByteBuffer in = ByteBuffer.wrap(plaintext);
+        boolean sound =
+                plaintext.length == SIZE && Money.inRange(in.getLong(0)) && (in.getLong(8) | in.getLong(16)) == 0;
+        return sound ? in.getLong(0) : UNOPENABLE;
+    }
+}

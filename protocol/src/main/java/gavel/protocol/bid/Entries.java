@@ -1,0 +1,194 @@
+package gavel.protocol.bid;
+
+import gavel.crypto.group.Element;
+import gavel.crypto.sign.Signature;
+import gavel.crypto.sign.SignatureBatch;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.crypto.tdh2.Proof;
+import gavel.protocol.Money;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.MerkleTree;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Lane entries (bids and withdrawals) laid end to end, read in place: a day is a few thousand arrays, not millions of
+ * objects. Entries that exist are well formed; their signatures and proofs are unchecked. Never change the bytes.
+ */
+public record Entries(byte[] bytes) {
+    public static final int VERSION = 1;
+    public static final int BID = 1;
+    public static final int WITHDRAWAL = 2;
+
+    public static final int KIND_AT = 1;
+    public static final int LOT_AT = 2;
+    public static final int KEY_AT = LOT_AT + Integer.BYTES;
+    public static final int DEPOSIT_AT = KEY_AT + VerifyingKey.SIZE;
+    public static final int REPLACES_AT = DEPOSIT_AT + Long.BYTES;
+    public static final int U_AT = REPLACES_AT + Digest.SIZE;
+    public static final int BODY_AT = U_AT + Element.SIZE;
+    public static final int PROOF_AT = BODY_AT + Amounts.SIZE;
+    public static final int SIGNATURE_AT = PROOF_AT + Proof.SIZE;
+    public static final int SIZE = SIGNATURE_AT + Signature.SIZE;
+
+    private static final Domain SLOT = new Domain("slot");
+    private static final Domain SIGNED = new Domain("entry-signature");
+    private static final Domain LEAF = new Domain("entry");
+    private static final byte[] ZEROS = new byte[SIZE];
+
+    public static final Entries NONE = new Entries(new byte[0]);
+
+    public Entries {
+        if (bytes.length % SIZE != 0) {
+            throw new IllegalArgumentException(bytes.length + " bytes are not whole entries of " + SIZE);
+        }
+        for (int at = 0; at < bytes.length; at += SIZE) {
+            checkForm(bytes, at);
+        }
+    }
+
+    public static Entries concat(List<Entries> parts) {
+        ByteBuffer all = ByteBuffer.allocate(
+                parts.stream().mapToInt(part -> part.bytes.length).sum());
+        parts.forEach(part -> all.put(part.bytes));
+        return new Entries(all.array());
+    }
+
+    public int count() {
+        return bytes.length / SIZE;
+    }
+
+    public Entries slice(int from, int to) {
+        return new Entries(Arrays.copyOfRange(bytes, from * SIZE, to * SIZE));
+    }
+
+    public Entries only(int index) {
+        return slice(index, index + 1);
+    }
+
+    public boolean isWithdrawal(int index) {
+        return bytes[index * SIZE + KIND_AT] == WITHDRAWAL;
+    }
+
+    /** The lot's position in the listing. */
+    public int lot(int index) {
+        return ByteBuffer.wrap(bytes).getInt(index * SIZE + LOT_AT);
+    }
+
+    /** The key that names the account and signs the entry. */
+    public VerifyingKey key(int index) {
+        return VerifyingKey.read(bytes, index * SIZE + KEY_AT);
+    }
+
+    public long depositCents(int index) {
+        return ByteBuffer.wrap(bytes).getLong(index * SIZE + DEPOSIT_AT);
+    }
+
+    /** The slot that this entry withdraws or replaces. */
+    public Optional<Digest> replaces(int index) {
+        int at = index * SIZE + REPLACES_AT;
+        return isZero(bytes, at, at + Digest.SIZE) ? Optional.empty() : Optional.of(Digest.read(bytes, at));
+    }
+
+    /** A bid's ciphertext. A withdrawal's is all zeros, and fails its proof. */
+    public Ciphertext ciphertext(int index) {
+        return new Ciphertext(
+                Element.fromBytes(part(index, U_AT, BODY_AT)),
+                Proof.fromBytes(part(index, PROOF_AT, SIGNATURE_AT)),
+                part(index, BODY_AT, PROOF_AT));
+    }
+
+    /** The hash of the auction, the shard, the header, u and the body. */
+    public Digest slot(Digest auction, int shard, int index) {
+        return slot(auction, shard, bytes, index * SIZE);
+    }
+
+    /** Adds the check of this entry's signature to {@code batch}, and returns its position there. */
+    public int addSignature(SignatureBatch batch, Digest slot, int index) {
+        int at = index * SIZE;
+        return batch.add(key(index), signed(slot, bytes, at), Signature.read(bytes, at + SIGNATURE_AT));
+    }
+
+    /** The Merkle leaf. It covers the signature too, so a receipt is for these very bytes. */
+    public Digest leaf(int index) {
+        return LEAF.hashRaw(bytes, index * SIZE, SIZE);
+    }
+
+    public MerkleTree tree() {
+        byte[] leaves = new byte[count() * Digest.SIZE];
+        for (int i = 0; i < count(); i++) {
+            leaf(i).write(leaves, i * Digest.SIZE);
+        }
+        return new MerkleTree(leaves);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Entries entries && Arrays.equals(bytes, entries.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        return count() + " entries";
+    }
+
+    static Digest slot(Digest auction, int shard, byte[] bytes, int at) {
+        MessageDigest sha = SLOT.start();
+        sha.update(auction.bytes());
+        sha.update(ByteBuffer.allocate(Integer.BYTES).putInt(shard).array());
+        sha.update(bytes, at, PROOF_AT);
+        return Digest.read(sha.digest(), 0);
+    }
+
+    static Digest signed(Digest slot, byte[] bytes, int at) {
+        MessageDigest sha = SIGNED.start();
+        sha.update(slot.bytes());
+        sha.update(bytes, at + PROOF_AT, Proof.SIZE);
+        return Digest.read(sha.digest(), 0);
+    }
+
+    private byte[] part(int index, int from, int to) {
+        return Arrays.copyOfRange(bytes, index * SIZE + from, index * SIZE + to);
+    }
+
+    private static void checkForm(byte[] bytes, int at) {
+        long deposit = ByteBuffer.wrap(bytes).getLong(at + DEPOSIT_AT);
+        int kind = bytes[at + KIND_AT];
+        if (bytes[at] != VERSION) {
+            throw malformed(at, "has format version " + bytes[at] + ", not " + VERSION);
+        }
+        if (kind != BID && kind != WITHDRAWAL) {
+            throw malformed(at, "is neither a bid nor a withdrawal");
+        }
+        if (bytes[at + LOT_AT] < 0) {
+            throw malformed(at, "has a negative lot");
+        }
+        if (!Money.inRange(deposit)) {
+            throw malformed(at, "has a deposit outside 0 to 2^53 cents");
+        }
+        if (kind == WITHDRAWAL
+                && (deposit != 0
+                        || isZero(bytes, at + REPLACES_AT, at + U_AT)
+                        || !isZero(bytes, at + U_AT, at + SIGNATURE_AT))) {
+            throw malformed(at, "is a withdrawal, so must name a slot and have no deposit or ciphertext");
+        }
+    }
+
+    private static IllegalArgumentException malformed(int at, String problem) {
+        return new IllegalArgumentException("entry " + (at / SIZE + 1) + " " + problem);
+    }
+
+    private static boolean isZero(byte[] bytes, int from, int to) {
+        return Arrays.equals(bytes, from, to, ZEROS, 0, to - from);
+    }
+}

@@ -1,0 +1,121 @@
+package gavel.protocol.bid;
+
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Numbers slots from 0 as they are first seen, with a few longs of the caller's beside each. It holds millions with no
+ * object for each, and grows in small steps so that no single insertion stalls its thread.
+ */
+public final class SlotTable {
+    public static final int ABSENT = -1;
+
+    private static final int PAGE_BITS = 10;
+    private static final int PART_BITS = 8;
+    private static final int SLOT_WORDS = 4;
+
+    private final long salt;
+    private final int stride;
+    private final List<long[]> pages = new ArrayList<>();
+
+    /** Open addressing. A cell is the hash's low 32 bits over the slot's number plus one, or 0 if it is free. */
+    private final long[][] parts = new long[1 << PART_BITS][4];
+
+    private final int[] partSizes = new int[1 << PART_BITS];
+    private int size;
+
+    /** @param salt secret from bidders, who could otherwise grind slots that collide */
+    public SlotTable(int columns, long salt) {
+        this.salt = salt;
+        this.stride = SLOT_WORDS + columns;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The slot's number, or {@link #ABSENT}. */
+    public int find(Digest slot) {
+        long hash = hash(slot);
+        long[] part = parts[partOf(hash)];
+        return (int) part[probe(part, (int) hash, slot)] - 1;
+    }
+
+    /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
+    public int add(Digest slot) {
+        long hash = hash(slot);
+        int which = partOf(hash);
+        long[] part = parts[which];
+        int at = probe(part, (int) hash, slot);
+        if (part[at] != 0) {
+            return (int) part[at] - 1;
+        }
+        int number = size++;
+        if (number >> PAGE_BITS == pages.size()) {
+            pages.add(new long[stride << PAGE_BITS]);
+        }
+        long[] words = {slot.w0(), slot.w1(), slot.w2(), slot.w3()};
+        System.arraycopy(words, 0, page(number), offset(number), SLOT_WORDS);
+        part[at] = hash << Integer.SIZE | (number + 1);
+        if (++partSizes[which] * 2 > part.length) {
+            parts[which] = doubled(part);
+        }
+        return number;
+    }
+
+    public Digest slot(int number) {
+        long[] page = page(number);
+        int at = offset(number);
+        return new Digest(page[at], page[at + 1], page[at + 2], page[at + 3]);
+    }
+
+    public long get(int number, int column) {
+        return page(number)[offset(number) + SLOT_WORDS + column];
+    }
+
+    public void set(int number, int column, long value) {
+        page(number)[offset(number) + SLOT_WORDS + column] = value;
+    }
+
+    private int probe(long[] part, int hash, Digest slot) {
+        for (int at = hash & (part.length - 1); ; at = (at + 1) & (part.length - 1)) {
+            long cell = part[at];
+            if (cell == 0
+                    || ((int) (cell >>> Integer.SIZE) == hash
+                            && slot((int) cell - 1).equals(slot))) {
+                return at;
+            }
+        }
+    }
+
+    private static long[] doubled(long[] part) {
+        long[] larger = new long[2 * part.length];
+        Arrays.stream(part).filter(cell -> cell != 0).forEach(cell -> {
+            int at = (int) (cell >>> Integer.SIZE) & (larger.length - 1);
+            while (larger[at] != 0) {
+                at = (at + 1) & (larger.length - 1);
+            }
+            larger[at] = cell;
+        });
+        return larger;
+    }
+
+    private long hash(Digest slot) {
+        long mixed = (slot.w0() ^ salt) * 0x9E3779B97F4A7C15L + slot.w1();
+        return (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L ^ (mixed >>> Integer.SIZE);
+    }
+
+    private static int partOf(long hash) {
+        return (int) (hash >>> (Long.SIZE - PART_BITS));
+    }
+
+    private long[] page(int number) {
+        return pages.get(number >> PAGE_BITS);
+    }
+
+    private int offset(int number) {
+        return (number & ((1 << PAGE_BITS) - 1)) * stride;
+    }
+}

@@ -1,0 +1,20 @@
+package gavel.protocol.lane;
+
+/** A lane of one auction and shard. Its owner opens a new one at each boot, so it never has to recall an old one. */
+public record LaneId(int owner, int boot) implements Comparable<LaneId> {
+    public LaneId {
+        if (owner < 1 || boot < 1) {
+            throw new IllegalArgumentException("no lane has owner " + owner + " and boot " + boot);
+        }
+    }
+
+    @Override
+    public int compareTo(LaneId other) {
+        return owner != other.owner ? Integer.compare(owner, other.owner) : Integer.compare(boot, other.boot);
+    }
+
+    @Override
+    public String toString() {
+        return owner + "." + boot;
+    }
+}

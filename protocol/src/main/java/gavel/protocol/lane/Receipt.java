@@ -1,0 +1,31 @@
+package gavel.protocol.lane;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.quorum.Checks;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+
+/**
+ * Proof that an entry will be in the cut: a path to its batch's root, and the certificate of the batch after, which
+ * shows that a quorum of disks hold the certificate of the entry's own batch.
+ */
+public record Receipt(CertifiedHeader next, MerkleTree.Path path) {
+    /** Whether this is a receipt for the entry with that leaf. */
+    public boolean verify(Cluster cluster, Digest auction, int shard, Digest leaf) {
+        return names(auction, shard, leaf) && next.check(new Checks(cluster)).getAsBoolean();
+    }
+
+    /** The cheap half of {@link #verify}, for a caller that has already verified {@link #next} for another entry. */
+    public boolean names(Digest auction, int shard, Digest leaf) {
+        BatchHeader header = next.header();
+        return header.auction().equals(auction)
+                && header.shard() == shard
+                && path.proves(leaf, header.previous().root());
+    }
+
+    /** The entry's rank in the revealed set is this one or an earlier one. */
+    public Rank rank() {
+        BatchHeader header = next.header();
+        return new Rank(header.previous().stampNs(), header.shard(), header.lane(), header.number() - 1, path.index());
+    }
+}
