@@ -38,7 +38,8 @@ public final class CheckedCiphertexts {
         return claimed.decode(validCount()).map(points -> new Fold(this, claimed, points));
     }
 
-    Elements u() {
+    /** The u of each valid ciphertext. */
+    public Elements u() {
         return u;
     }
 

@@ -4,12 +4,14 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
+import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Wire;
 import java.util.List;
 
 /** Validator j's secret x_j. It never prints. Whether a ciphertext may be opened yet is for the caller to judge. */
 public record KeyShare(int validator, Scalar secret) {
+    private static final Domain BLIND = new Domain("tdh2-blind");
     private static final Domain NONCE = new Domain("tdh2-share-nonce");
 
     public KeyShare {
@@ -17,6 +19,11 @@ public record KeyShare(int validator, Scalar secret) {
         if (validator < 1 || validator > ThresholdKey.MAX_VALIDATORS) {
             throw new IllegalArgumentException("no validator has the number " + validator);
         }
+    }
+
+    /** The blind z_j for one auction. It is derived, so a validator that has lost its disk still has the same one. */
+    public Scalar blind(Digest auction) {
+        return derive(BLIND, auction);
     }
 
     public Element shareKey() {
@@ -50,7 +57,7 @@ public record KeyShare(int validator, Scalar secret) {
     }
 
     /** A secret, uniform scalar that is the same whenever this share is asked about the same context. */
-    Scalar derive(Domain domain, Object... context) {
+    private Scalar derive(Domain domain, Object... context) {
         byte[] bytes = Wire.concat(context);
         return Scalar.reduce(Wire.concat(domain.hash(this, 0, bytes), domain.hash(this, 1, bytes)));
     }

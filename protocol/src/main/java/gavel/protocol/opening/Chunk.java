@@ -1,0 +1,125 @@
+package gavel.protocol.opening;
+
+import gavel.crypto.tdh2.CheckedCiphertexts;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.Tdh2;
+import gavel.protocol.Cluster;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Labels;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A run of one auction's ciphertexts, each checked against a label that was computed here from that auction's id. So
+ * nothing sealed for another auction, slot or lot is ever among its {@link #ciphertexts()}. Neither is a bid with a bad
+ * signature: that stays sealed.
+ */
+public final class Chunk {
+    private final Digest auction;
+    private final int size;
+    private final CheckedCiphertexts ciphertexts;
+    private final BitSet openable = new BitSet();
+    private final byte[] bodies;
+
+    /** Gathers a run, one position after another. */
+    static final class Builder {
+        private final Digest auction;
+        private final List<Digest> labels = new ArrayList<>();
+        private final List<Ciphertext> sealed = new ArrayList<>();
+        private final List<Integer> positions = new ArrayList<>();
+        private int size;
+
+        Builder(Digest auction) {
+            this.auction = auction;
+        }
+
+        void entry(Entries entries, int index, int shard, boolean wellSigned) {
+            if (wellSigned && !entries.isWithdrawal(index)) {
+                add(Labels.bid(entries.slot(auction, shard, index)), entries.ciphertext(index));
+            }
+            size++;
+        }
+
+        void reserve(int lot, Ciphertext reserve) {
+            if (reserve.body().length == Amounts.SIZE) {
+                add(Labels.reserve(auction, lot), reserve);
+            }
+            size++;
+        }
+
+        Chunk check(Cluster cluster) {
+            return new Chunk(this, Tdh2.check(cluster.key(), labels, sealed));
+        }
+
+        private void add(Digest label, Ciphertext ciphertext) {
+            labels.add(label);
+            sealed.add(ciphertext);
+            positions.add(size);
+        }
+    }
+
+    private Chunk(Builder from, CheckedCiphertexts ciphertexts) {
+        this.auction = from.auction;
+        this.size = from.size;
+        this.ciphertexts = ciphertexts;
+        this.bodies = new byte[ciphertexts.validCount() * Amounts.SIZE];
+        int offset = 0;
+        for (int i : ciphertexts.valid().stream().toArray()) {
+            openable.set(from.positions.get(i));
+            System.arraycopy(from.sealed.get(i).body(), 0, bodies, offset, Amounts.SIZE);
+            offset += Amounts.SIZE;
+        }
+    }
+
+    /** Checks the entries that fall in {@code id}, given consecutive batches of its lane that have all of them. */
+    public static Chunk ofBids(Cluster cluster, Digest auction, ChunkId id, List<CheckedBatch> batches) {
+        Builder chunk = new Builder(auction);
+        for (CheckedBatch checked : batches) {
+            BatchHeader header = checked.batch().header();
+            int end = Math.min(id.end(), header.end()) - header.first();
+            for (int i = Math.max(id.start() - header.first(), 0); i < end; i++) {
+                chunk.entry(
+                        checked.batch().entries(),
+                        i,
+                        header.shard(),
+                        checked.wellSigned().get(i));
+            }
+        }
+        return chunk.check(cluster);
+    }
+
+    /** Checks the reserves that fall in {@code id}, given every lot's. */
+    public static Chunk ofReserves(Cluster cluster, Digest auction, ChunkId id, List<Ciphertext> reserves) {
+        Builder chunk = new Builder(auction);
+        for (int lot = id.start(); lot < Math.min(id.end(), reserves.size()); lot++) {
+            chunk.reserve(lot, reserves.get(lot));
+        }
+        return chunk.check(cluster);
+    }
+
+    public Digest auction() {
+        return auction;
+    }
+
+    public CheckedCiphertexts ciphertexts() {
+        return ciphertexts;
+    }
+
+    /** The cents at each position, or {@link Amounts#UNOPENABLE}, given the verified K of each valid ciphertext. */
+    public long[] amounts(Elements keys) {
+        long[] amounts = new long[size];
+        Arrays.fill(amounts, Amounts.UNOPENABLE);
+        for (int at = openable.nextSetBit(0), i = 0; at >= 0; at = openable.nextSetBit(at + 1), i++) {
+            byte[] body = Arrays.copyOfRange(bodies, i * Amounts.SIZE, (i + 1) * Amounts.SIZE);
+            amounts[at] = Amounts.decode(Tdh2.unmask(ciphertexts.u().get(i), keys.get(i), body));
+        }
+        return amounts;
+    }
+}

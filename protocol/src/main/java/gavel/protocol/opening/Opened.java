@@ -1,0 +1,111 @@
+package gavel.protocol.opening;
+
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Cluster;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.wire.Digest;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Every amount in one shard's cut, in cents, or {@link Amounts#UNOPENABLE}. Never change the arrays. */
+public final class Opened {
+    private static final long[] NONE = {};
+
+    private final Map<LaneId, long[]> lanes;
+    private final long[] reserves;
+
+    public Opened(Map<LaneId, long[]> lanes, long[] reserves) {
+        this.lanes = Map.copyOf(lanes);
+        this.reserves = reserves;
+    }
+
+    /** Joins the amounts of every chunk. */
+    public static Opened of(SortedMap<ChunkId, long[]> chunks) {
+        Map<LaneId, List<long[]>> lanes = new HashMap<>();
+        List<long[]> reserves = new ArrayList<>();
+        chunks.forEach((id, amounts) -> id.lane()
+                .map(lane -> lanes.computeIfAbsent(lane, _ -> new ArrayList<>()))
+                .orElse(reserves)
+                .add(amounts));
+        return new Opened(
+                lanes.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, lane -> join(lane.getValue()))),
+                join(reserves));
+    }
+
+    /**
+     * Opens a shard's cut from the validators' evidence, trusting none of it, on all processors.
+     *
+     * @param lanes each lane's batches, from number 1 to the cut
+     * @param reserves every lot's for shard 0, and none for any other
+     * @throws IllegalArgumentException naming the first chunk whose evidence is missing or false
+     */
+    public static Opened verify(
+            Cluster cluster,
+            Digest auction,
+            Map<LaneId, List<CheckedBatch>> lanes,
+            List<Ciphertext> reserves,
+            List<OpenedChunk> evidence) {
+        Map<ChunkId, OpenedChunk> byId =
+                evidence.stream().collect(Collectors.toMap(OpenedChunk::id, Function.identity(), (first, _) -> first));
+        List<ChunkId> ids = chunks(Optional.empty(), reserves.size());
+        lanes.forEach((lane, batches) -> ids.addAll(chunks(Optional.of(lane), length(batches))));
+        ids.sort(Comparator.naturalOrder());
+        List<Optional<long[]>> amounts = ids.parallelStream()
+                .map(id -> Optional.ofNullable(byId.get(id))
+                        .flatMap(opened -> opened.amounts(id.lane()
+                                .map(lane -> Chunk.ofBids(cluster, auction, id, lanes.getOrDefault(lane, List.of())))
+                                .orElseGet(() -> Chunk.ofReserves(cluster, auction, id, reserves)))))
+                .toList();
+        SortedMap<ChunkId, long[]> opened = new TreeMap<>();
+        for (int i = 0; i < ids.size(); i++) {
+            ChunkId id = ids.get(i);
+            String problem = byId.containsKey(id) ? "is not proved by its shares" : "is missing";
+            opened.put(
+                    id,
+                    amounts.get(i)
+                            .orElseThrow(() -> new IllegalArgumentException("the opening of " + id + " " + problem)));
+        }
+        return of(opened);
+    }
+
+    /** How many entries a lane has in these batches, which start with number 1. */
+    public static int length(List<CheckedBatch> batches) {
+        return batches.isEmpty() ? 0 : batches.getLast().batch().header().end();
+    }
+
+    /** By position in the lane. */
+    public long[] amounts(LaneId lane) {
+        return lanes.getOrDefault(lane, NONE);
+    }
+
+    /** By lot. Only shard 0 has them. */
+    public long[] reserves() {
+        return reserves;
+    }
+
+    private static List<ChunkId> chunks(Optional<LaneId> lane, int length) {
+        List<ChunkId> ids = new ArrayList<>();
+        for (ChunkId id = ChunkId.first(lane); id.start() < length; id = id.next()) {
+            ids.add(id);
+        }
+        return ids;
+    }
+
+    private static long[] join(List<long[]> parts) {
+        LongBuffer all =
+                LongBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+        parts.forEach(all::put);
+        return all.array();
+    }
+}
