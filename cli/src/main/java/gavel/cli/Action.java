@@ -1,0 +1,72 @@
+package gavel.cli;
+
+import gavel.protocol.file.Json;
+import java.io.Console;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/**
+ * A command that does something. Its result goes to standard output and all else to standard error. To fail, it throws
+ * {@link Failure}, or IllegalArgumentException for bad input. Its {@code footer} is an example.
+ */
+@Command(footerHeading = "%nExample:%n", sortOptions = false)
+public abstract class Action implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    protected abstract Exit run() throws Exception;
+
+    @Override
+    public final Integer call() throws Exception {
+        try {
+            return run().code();
+        } finally {
+            out().flush();
+        }
+    }
+
+    protected final boolean json() {
+        return Gavel.wantsJson(spec.commandLine());
+    }
+
+    protected final PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+
+    /** Prints the command's result: {@code value} under --json, and otherwise what {@code text} writes. */
+    protected final void print(Object value, Consumer<PrintWriter> text) {
+        if (json()) {
+            out().println(Json.pretty(value));
+        } else {
+            text.accept(out());
+        }
+        out().flush();
+    }
+
+    /** Tells a person how the work is going. */
+    protected final void note(String line) {
+        spec.commandLine().getErr().println(line);
+    }
+
+    /** A progress bar, which shows only on a terminal. */
+    protected final ProgressBar progress(String task, long total) {
+        ProgressBarBuilder bar = new ProgressBarBuilder()
+                .setTaskName(task)
+                .setInitialMax(total)
+                .setStyle(ProgressBarStyle.ASCII)
+                .setUpdateIntervalMillis(200);
+        Console console = System.console();
+        if (console == null || !console.isTerminal()) {
+            bar.setConsumer(new DelegatingProgressBarConsumer(_ -> {}, 80));
+        }
+        return bar.build();
+    }
+}

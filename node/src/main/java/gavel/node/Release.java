@@ -1,0 +1,8 @@
+package gavel.node;
+
+/** What this build says of itself. */
+public final class Release {
+    public static final String VERSION = "1.0.0";
+
+    private Release() {}
+}

@@ -1,0 +1,40 @@
+package gavel.protocol.file;
+
+import gavel.crypto.tdh2.ThresholdKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.wire.Digest;
+import java.nio.file.Path;
+
+/**
+ * The cluster file, which is public and is the only thing that a client trusts.
+ *
+ * @param id the cluster's fingerprint. It covers everything but the addresses, which may be edited
+ */
+public record ClusterFile(Digest id, Roster roster, ThresholdKey key) {
+    public static final FileFormat<ClusterFile> FORMAT = new FileFormat<>("cluster", 1, ClusterFile.class, false);
+    /** What the cluster file is made from: the roster, before the ceremony has given it a key. */
+    public static final FileFormat<Roster> ROSTER = new FileFormat<>("roster", 1, Roster.class, false);
+
+    public ClusterFile {
+        if (!new Cluster(roster, key).id().equals(id)) {
+            throw new IllegalArgumentException("its content does not match its id: only addresses may be edited");
+        }
+    }
+
+    public static ClusterFile of(Cluster cluster) {
+        return new ClusterFile(cluster.id(), cluster.roster(), cluster.key());
+    }
+
+    public static Cluster read(Path file) {
+        return FORMAT.read(file).cluster();
+    }
+
+    public static void write(Path file, Cluster cluster) {
+        FORMAT.write(file, of(cluster));
+    }
+
+    public Cluster cluster() {
+        return new Cluster(roster, key);
+    }
+}

@@ -1,0 +1,82 @@
+package gavel.protocol.file;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** Writes that a crash leaves either whole or undone. Each makes the folders that it needs. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** Writes a file that anyone may read, replacing any that is there. */
+    public static void write(Path file, byte[] content) {
+        put(file, content, "rw-r--r--", true);
+    }
+
+    /** Writes a file that only its owner may read, replacing any that is there. */
+    public static void writeSecret(Path file, byte[] content) {
+        put(file, content, "rw-------", true);
+    }
+
+    /** Like {@link #writeSecret}, but fails if the file exists: a key that is written over is lost for good. */
+    public static void createSecret(Path file, byte[] content) {
+        put(file, content, "rw-------", false);
+    }
+
+    /** Makes a file's content, or a folder's list of names, durable. */
+    public static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Makes a folder and those above it, durably. */
+    public static void createFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            createFolder(parent(folder));
+            Files.createDirectories(folder);
+            sync(parent(folder));
+        }
+    }
+
+    public static Path parent(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent(), "the root has no parent");
+    }
+
+    private static void put(Path file, byte[] content, String permissions, boolean replace) {
+        try {
+            Path folder = parent(file);
+            createFolder(folder);
+            // A temporary file is its owner's alone from the start.
+            Path draft = Files.createTempFile(folder, ".gavel", ".tmp");
+            try {
+                Files.write(draft, content);
+                var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
+                if (view != null) {
+                    view.setPermissions(PosixFilePermissions.fromString(permissions));
+                }
+                sync(draft);
+                if (replace) {
+                    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+                } else if (Files.exists(file)) {
+                    throw new FileAlreadyExistsException(file.toString());
+                } else {
+                    Files.move(draft, file);
+                }
+                sync(folder);
+            } finally {
+                Files.deleteIfExists(draft);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package gavel.protocol.file;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import gavel.wire.MalformedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+
+/**
+ * A kind of JSON file: one record, with {@code "format": "gavel-NAME"} and {@code "version"} in front.
+ *
+ * @param secret whether the file is for its owner alone, is never written over, and is never quoted in an error
+ */
+public record FileFormat<T>(String name, int version, Class<T> type, boolean secret) {
+    private static final int MAX_BYTES = 64 << 20;
+    private static final String PREFIX = "gavel-";
+
+    public byte[] encode(T value) {
+        ObjectNode tree =
+                Json.mapper().createObjectNode().put("format", PREFIX + name).put("version", version);
+        tree.setAll(Json.mapper().<ObjectNode>valueToTree(value));
+        return (Json.pretty(tree) + "\n").getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Throws {@link MalformedException}, with a message that begins with {@code source}. */
+    public T decode(byte[] content, String source) {
+        JsonNode tree = parse(source, () -> Json.decode(JsonNode.class, content));
+        String format = tree.path("format").asText();
+        if (!(tree instanceof ObjectNode fields) || !format.equals(PREFIX + name)) {
+            String found = format.matches(PREFIX + "[a-z-]{1,32}") ? ", but a " + format + " file" : "";
+            throw new MalformedException(source + " is not a " + PREFIX + name + " file" + found);
+        }
+        int found = fields.path("version").asInt();
+        if (found != version) {
+            throw new MalformedException(
+                    "%s has format version %d, and this release reads version %d".formatted(source, found, version));
+        }
+        fields.remove("format");
+        fields.remove("version");
+        return parse(source, () -> Json.decode(type, fields));
+    }
+
+    public T read(Path file) {
+        if (Files.isDirectory(file)) {
+            throw new MalformedException(file + " is a folder, not a " + PREFIX + name + " file");
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] content = in.readNBytes(MAX_BYTES + 1);
+            if (content.length > MAX_BYTES) {
+                throw new MalformedException(file + " is too large for a " + PREFIX + name + " file");
+            }
+            return decode(content, file.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public void write(Path file, T value) {
+        if (secret) {
+            DurableFiles.createSecret(file, encode(value));
+        } else {
+            DurableFiles.write(file, encode(value));
+        }
+    }
+
+    @SuppressWarnings("UnusedException") // The cause of an error in a secret file may quote the secret.
+    private <V> V parse(String source, Supplier<V> decoding) {
+        try {
+            return decoding.get();
+        } catch (MalformedException e) {
+            throw secret
+                    ? new MalformedException(source + " is damaged, or is not a " + PREFIX + name + " file")
+                    : new MalformedException(source + ": " + e.getMessage(), e);
+        }
+    }
+}
