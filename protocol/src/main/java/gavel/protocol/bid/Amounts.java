@@ -2,6 +2,7 @@ package gavel.protocol.bid;
 
 import gavel.protocol.Money;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** The plaintext of a bid or a reserve: the cents, then 16 zero bytes that a wrong key or a garbage body destroys. */
 public final class Amounts {
@@ -22,5 +23,10 @@ public final class Amounts {
         boolean sound =
                 plaintext.length == SIZE && Money.inRange(in.getLong(0)) && (in.getLong(8) | in.getLong(16)) == 0;
         return sound ? in.getLong(0) : UNOPENABLE;
+    }
+
+    /** What {@link #decode} returned, as money. */
+    public static Optional<Money> money(long cents) {
+        return cents == UNOPENABLE ? Optional.empty() : Optional.of(new Money(cents));
     }
 }

@@ -1,0 +1,54 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Money;
+import gavel.protocol.lane.Rank;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A run of one lot's rows in one shard, in rank order and without their amounts, so that it can be hashed before the
+ * opening ends. Every lot has a page in every shard, if only an empty one, and each page says how many rows there are
+ * in all, so a reader can tell that it has missed none.
+ *
+ * @param number from 0
+ * @param lotRows how many rows the lot has in this shard
+ */
+public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) {
+    /** Every page but a lot's last has this many. */
+    public static final int ROWS = 64;
+
+    private static final Domain ROWS_DOMAIN = new Domain("page-rows");
+    private static final Domain LEAF = new Domain("page");
+
+    /**
+     * One slot.
+     *
+     * @param account empty if the key is not that of an account that may bid in this auction and shard
+     * @param replaces the slot that this one withdraws or replaces
+     */
+    public record Row(
+            Digest slot, String account, Money deposit, Rank rank, Optional<Digest> replaces, Standing standing) {}
+
+    /** How many pages a lot with so many rows has. */
+    public static int count(int lotRows) {
+        return Math.max(1, Math.ceilDiv(lotRows, ROWS));
+    }
+
+    /** Whether this is the lot's last page in its shard. */
+    public boolean endsLot() {
+        return number == count(lotRows) - 1;
+    }
+
+    static Digest digest(byte[] encoded) {
+        return ROWS_DOMAIN.hashRaw(encoded, 0, encoded.length);
+    }
+
+    static Digest leaf(Digest page, byte[] amounts) {
+        byte[] content = new byte[Digest.SIZE + amounts.length];
+        page.write(content, 0);
+        System.arraycopy(amounts, 0, content, Digest.SIZE, amounts.length);
+        return LEAF.hashRaw(content, 0, content.length);
+    }
+}

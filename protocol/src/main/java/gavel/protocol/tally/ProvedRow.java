@@ -1,0 +1,23 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Cluster;
+import gavel.wire.Digest;
+import java.util.Optional;
+
+/** Proof of what became of a slot. For an entry in a lane's last batch, it is the receipt. */
+public record ProvedRow(ProvedLot lot, ProvedPage page) {
+    /** The slot's row, or nothing if this does not prove one. */
+    public Optional<RevealedRow> verify(Cluster cluster, Digest auction, Digest slot) {
+        return lot.verify(cluster, auction) ? under(lot.summary(), slot) : Optional.empty();
+    }
+
+    /** The cheap half of {@link #verify}, for a reader that has already verified {@code trusted}. */
+    public Optional<RevealedRow> under(Summary trusted, Digest slot) {
+        if (!lot.isUnder(trusted) || page.page().lot() != lot.lot() || !page.isUnder(trusted)) {
+            return Optional.empty();
+        }
+        return page.rows(lot.result()).stream()
+                .filter(row -> row.slot().equals(slot))
+                .findFirst();
+    }
+}

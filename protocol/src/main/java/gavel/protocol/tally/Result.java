@@ -1,0 +1,60 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How an auction ended.
+ *
+ * @param revealed the Merkle root of each shard's pages
+ * @param lots in the listing's order
+ */
+public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots) {
+    /**
+     * @param reserveCents one for each lot, or {@link Amounts#UNOPENABLE}
+     * @param tallies one for each shard, in order
+     */
+    public static Result merge(Listing listing, long[] reserveCents, List<Tally> tallies) {
+        List<LotResult> lots = new ArrayList<>();
+        for (int lot = 0; lot < listing.lots().size(); lot++) {
+            lots.add(merge(listing.lots().get(lot).name(), Amounts.money(reserveCents[lot]), tallies, lot));
+        }
+        return new Result(
+                tallies.getFirst().auction(),
+                tallies.stream().map(Tally::revealed).toList(),
+                List.copyOf(lots));
+    }
+
+    /** The tree whose leaves are the lots. */
+    public MerkleTree tree() {
+        return MerkleTree.of(lots.stream().map(LotResult::leaf).toList());
+    }
+
+    public Summary summary() {
+        return summary(tree());
+    }
+
+    /** For a caller that keeps the {@link #tree}. */
+    public Summary summary(MerkleTree tree) {
+        return new Summary(auction, revealed, tree.root());
+    }
+
+    private static LotResult merge(String name, Optional<Money> reserve, List<Tally> tallies, int lot) {
+        List<Offer> offers = new ArrayList<>();
+        int rows = 0;
+        for (Tally tally : tallies) {
+            rows += tally.lots().get(lot).rows();
+            tally.lots().get(lot).best().ifPresent(offers::add);
+        }
+        Optional<Offer> winner = offers.stream()
+                .min(Offer.BEST_FIRST)
+                .filter(best -> reserve.isPresent() && best.amount().compareTo(reserve.get()) >= 0);
+        return new LotResult(name, reserve, rows, winner);
+    }
+}

@@ -1,0 +1,44 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Money;
+import gavel.protocol.lane.Rank;
+import gavel.wire.Digest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One slot of a lot's revealed set.
+ *
+ * @param account empty if the key is not that of an account that may bid in this auction and shard
+ * @param amount empty for a withdrawal, and for a bid that is badly signed or cannot be opened
+ * @param replaces the slot that this one withdraws or replaces
+ */
+public record RevealedRow(
+        String lot,
+        Digest slot,
+        String account,
+        Optional<Money> amount,
+        Money deposit,
+        Rank rank,
+        Optional<Digest> replaces,
+        Status status) {
+
+    /**
+     * A lot's whole revealed set in rank order, or nothing unless the pages are exactly that lot's, from every shard.
+     *
+     * @param lot already verified
+     * @param pages in any order, and not yet verified
+     */
+    public static Optional<List<RevealedRow>> all(ProvedLot lot, List<ProvedPage> pages) {
+        if (!pages.stream().allMatch(page -> page.page().lot() == lot.lot() && page.isUnder(lot.summary()))) {
+            return Optional.empty();
+        }
+        List<RevealedRow> rows = pages.stream()
+                .distinct()
+                .flatMap(page -> page.rows(lot.result()).stream())
+                .sorted(Comparator.comparing(RevealedRow::rank))
+                .toList();
+        return rows.size() == lot.result().rows() ? Optional.of(rows) : Optional.empty();
+    }
+}

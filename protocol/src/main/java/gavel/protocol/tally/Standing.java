@@ -1,0 +1,17 @@
+package gavel.protocol.tally;
+
+/** What the bytes in the cut and the funds at the close decide about a slot, before any amount is known. */
+public enum Standing {
+    /** A bid that holds its deposit. */
+    FUNDED,
+    /** No copy is signed by an account that may bid in this auction and shard. */
+    BAD_SIGNATURE,
+    /** A bid whose deposit no longer fitted its account's funds. */
+    UNFUNDED,
+    /** A bid that its account withdrew or replaced. */
+    WITHDRAWN,
+    /** A withdrawal that took its bid out. */
+    APPLIED,
+    /** A withdrawal or replacement that came second, or a withdrawal that names no bid of its account. */
+    VOID
+}
