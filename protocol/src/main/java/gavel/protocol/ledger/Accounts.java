@@ -1,0 +1,86 @@
+package gavel.protocol.ledger;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Cluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Every account, numbered from 0 in the order enrolled. Neither a number nor a key is ever given to another. */
+final class Accounts {
+    /** An account with what is asked of it for every bid. */
+    record Row(Account account, int shard) {}
+
+    private final Cluster cluster;
+    private final List<Row> rows = new ArrayList<>();
+    private final Map<String, Integer> byName = new HashMap<>();
+
+    /** Only grows, so frozen {@link Bidders} can share it from other threads. */
+    private final Map<VerifyingKey, Integer> byKey = new ConcurrentHashMap<>();
+
+    private long records;
+
+    Accounts(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** What an account counts for against the ledger's limit. */
+    static int records(Account account) {
+        return account.terms().size() + account.payouts().size();
+    }
+
+    long records() {
+        return records;
+    }
+
+    int count() {
+        return rows.size();
+    }
+
+    Account get(int number) {
+        return rows.get(number).account();
+    }
+
+    Optional<Account> named(String name) {
+        return Optional.ofNullable(byName.get(name)).map(this::get);
+    }
+
+    Optional<Account> owner(VerifyingKey key) {
+        return Optional.ofNullable(byKey.get(key)).map(this::get);
+    }
+
+    List<Account> all() {
+        return rows.stream().map(Row::account).toList();
+    }
+
+    void put(Account account) {
+        int number = byName.computeIfAbsent(account.name(), _ -> rows.size());
+        if (number == rows.size()) {
+            rows.add(new Row(account, cluster.shardOf(account.name())));
+        } else {
+            Row old = rows.set(number, new Row(account, rows.get(number).shard()));
+            records -= records(old.account());
+        }
+        records += records(account);
+        account.terms().forEach(terms -> byKey.putIfAbsent(terms.key(), number));
+    }
+
+    void payDue(int firstUnsettled) {
+        for (int number = 0; number < count(); number++) {
+            if (!get(number).payouts().isEmpty()) {
+                put(get(number).payDue(firstUnsettled));
+            }
+        }
+    }
+
+    Bidders live(int auction) {
+        return new Bidders(rows, byKey, auction);
+    }
+
+    Bidders frozen(int auction) {
+        return new Bidders(new ArrayList<>(rows), byKey, auction);
+    }
+}

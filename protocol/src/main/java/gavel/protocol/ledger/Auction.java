@@ -1,0 +1,151 @@
+package gavel.protocol.ledger;
+
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Listing;
+import gavel.protocol.close.Cut;
+import gavel.protocol.opening.Blind;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One auction as the log has it. Only the ledger changes it, and it stays usable after the auction has ended. */
+public final class Auction {
+    private final Digest id;
+    private final int number;
+    private final long listedAt;
+    private final Instruction.ListAuction terms;
+    private final NavigableMap<Integer, Cut> cuts = new TreeMap<>();
+    private final NavigableMap<Integer, Blind> blinds = new TreeMap<>();
+    private final Set<Integer> held = new TreeSet<>();
+    private Stage stage = Stage.OPEN;
+    private Bidders bidders;
+    private @Nullable CloseEntry closeEntry;
+    private @Nullable Unlock unlock;
+    private @Nullable CertifiedResult result;
+
+    Auction(Digest id, int number, long listedAt, Instruction.ListAuction terms, Accounts accounts) {
+        this.id = id;
+        this.number = number;
+        this.listedAt = listedAt;
+        this.terms = terms;
+        this.bidders = accounts.live(number);
+    }
+
+    public Digest id() {
+        return id;
+    }
+
+    /** The height of the block that listed it. */
+    public long listedAt() {
+        return listedAt;
+    }
+
+    public Listing listing() {
+        return terms.listing();
+    }
+
+    /** As the exchange sent them: each body has the right length, and no proof has been checked. */
+    public List<Ciphertext> reserves() {
+        return terms.reserves();
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    public Optional<Cut> cut(int shard) {
+        return Optional.ofNullable(cuts.get(shard));
+    }
+
+    public boolean held(int shard) {
+        return held.contains(shard);
+    }
+
+    /** In validator order. */
+    public List<Blind> blinds() {
+        return List.copyOf(blinds.values());
+    }
+
+    public Optional<Blind> blind(int validator) {
+        return Optional.ofNullable(blinds.get(validator));
+    }
+
+    /** Empty while it is open, and also if this ledger jumped over its settlement by a snapshot. */
+    public Optional<CloseEntry> closeEntry() {
+        return Optional.ofNullable(closeEntry);
+    }
+
+    public Optional<Unlock> unlock() {
+        return Optional.ofNullable(unlock);
+    }
+
+    public Optional<CertifiedResult> result() {
+        return Optional.ofNullable(result);
+    }
+
+    public Bidders bidders() {
+        return bidders;
+    }
+
+    int number() {
+        return number;
+    }
+
+    void setCut(int shard, Cut cut) {
+        cuts.put(shard, cut);
+    }
+
+    void addBlind(Blind blind) {
+        blinds.put(blind.validator(), blind);
+    }
+
+    void hold(int shard) {
+        held.add(shard);
+    }
+
+    void closeIfCut(int shards, long height, Accounts accounts) {
+        if (stage == Stage.OPEN && cuts.size() == shards) {
+            stage = Stage.CLOSED;
+            closeEntry = new CloseEntry(id, height, List.copyOf(cuts.values()));
+            bidders = accounts.frozen(number);
+        }
+    }
+
+    void unlockIfHeld(int shards, long height) {
+        if (stage == Stage.CLOSED && held.size() == shards) {
+            stage = Stage.UNLOCKED;
+            unlock = new Unlock(closeEntry().orElseThrow(), height, blinds());
+        }
+    }
+
+    void setResult(CertifiedResult certified) {
+        result = certified;
+    }
+
+    void end(Ended ended) {
+        stage = ended.stage();
+    }
+
+    Snapshot.OpenAuction image() {
+        List<Snapshot.ShardCut> shardCuts = new ArrayList<>();
+        cuts.forEach((shard, cut) -> shardCuts.add(new Snapshot.ShardCut(shard, cut, held(shard))));
+        return new Snapshot.OpenAuction(id, number, listedAt, terms, shardCuts, blinds());
+    }
+
+    void restore(Snapshot.OpenAuction image) {
+        for (Snapshot.ShardCut shard : image.cuts()) {
+            setCut(shard.shard(), shard.cut());
+            if (shard.held()) {
+                hold(shard.shard());
+            }
+        }
+        image.blinds().forEach(this::addBlind);
+    }
+}

@@ -1,0 +1,89 @@
+package gavel.protocol.ledger;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.close.CutProof;
+import gavel.protocol.opening.Blind;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Checks;
+import gavel.protocol.tally.Settlement;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.Tag;
+
+/** What the control log carries. Bids never enter it. */
+public sealed interface Command
+        permits Order, Command.CloseShard, Command.PublishBlind, Command.HoldShard, Command.Settle {
+    /** What it decides. Of the commands with one subject, only the first in the log has any effect. */
+    Digest subject();
+
+    /** Checks its signatures and proofs, which needs no ledger. {@link Ledger#wants} checks the rest. */
+    boolean verify(Cluster cluster);
+
+    /** Fixes one shard's cut. */
+    @Tag(2)
+    record CloseShard(CutProof proof) implements Command {
+        private static final Domain SUBJECT = new Domain("subject-close");
+
+        @Override
+        public Digest subject() {
+            return SUBJECT.hash(proof.auction(), proof.shard());
+        }
+
+        @Override
+        public boolean verify(Cluster cluster) {
+            return proof.verify(cluster);
+        }
+    }
+
+    @Tag(3)
+    record PublishBlind(Blind blind) implements Command {
+        private static final Domain SUBJECT = new Domain("subject-blind");
+
+        @Override
+        public Digest subject() {
+            return SUBJECT.hash(blind.auction(), blind.validator());
+        }
+
+        @Override
+        public boolean verify(Cluster cluster) {
+            return cluster.has(blind.validator()) && blind.verify(cluster);
+        }
+    }
+
+    /** A quorum of one shard holds W for its whole cut. */
+    @Tag(4)
+    record HoldShard(Digest auction, int shard, Certificate certificate) implements Command {
+        private static final Domain STATEMENT = new Domain("held");
+        private static final Domain SUBJECT = new Domain("subject-hold");
+
+        public static Digest statement(Digest auction) {
+            return STATEMENT.hash(auction);
+        }
+
+        @Override
+        public Digest subject() {
+            return SUBJECT.hash(auction, shard);
+        }
+
+        @Override
+        public boolean verify(Cluster cluster) {
+            return Checks.certifies(cluster, shard, statement(auction), certificate);
+        }
+    }
+
+    /** Charges the winners and ends the auction. */
+    @Tag(5)
+    record Settle(Settlement settlement) implements Command {
+        private static final Domain SUBJECT = new Domain("subject-settle");
+
+        @Override
+        public Digest subject() {
+            return SUBJECT.hash(settlement.auction());
+        }
+
+        @Override
+        public boolean verify(Cluster cluster) {
+            return settlement.verify(cluster);
+        }
+    }
+}

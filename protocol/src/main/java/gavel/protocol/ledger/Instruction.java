@@ -1,0 +1,138 @@
+package gavel.protocol.ledger;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.crypto.tdh2.ThresholdKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.Names;
+import gavel.protocol.Roster;
+import gavel.protocol.bid.Amounts;
+import gavel.wire.Digest;
+import gavel.wire.Tag;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** What the exchange can order. Each takes effect whole or not at all, and giving it twice does no more than once. */
+public sealed interface Instruction {
+    /** The most accounts in one order. */
+    int MAX_ROWS = 50_000;
+
+    /** @param deposit what the account's clients put down on a lot that lists no deposit */
+    record Enrolment(String account, VerifyingKey key, Optional<Money> deposit) {
+        public Enrolment {
+            Names.check("account", account);
+        }
+    }
+
+    record Transfer(String account, Money amount) {
+        public Transfer {
+            Names.check("account", account);
+        }
+    }
+
+    /** Opens accounts. For one that already has or had this key, it only sets the flat deposit. */
+    @Tag(1)
+    record Enrol(List<Enrolment> accounts) implements Instruction {
+        public Enrol {
+            accounts = rows(accounts);
+        }
+    }
+
+    /** @param reference the exchange's name for this movement of money, which happens once under that name */
+    @Tag(2)
+    record Credit(String reference, List<Transfer> transfers) implements Instruction {
+        public Credit {
+            Names.check("reference", reference);
+            transfers = rows(transfers);
+        }
+    }
+
+    /** @param reserves one for each lot, in the listing's order */
+    @Tag(3)
+    record ListAuction(Listing listing, List<Ciphertext> reserves) implements Instruction {
+        /** The year 2200. Sums of times and waits then stay far from overflow. */
+        private static final long LAST_CLOSE_NS = 7_258_118_400_000_000_000L;
+
+        public ListAuction {
+            reserves = List.copyOf(reserves);
+            if (reserves.size() != listing.lots().size()) {
+                throw new IllegalArgumentException(
+                        reserves.size() + " reserves for " + listing.lots().size() + " lots");
+            }
+            if (reserves.stream().anyMatch(reserve -> reserve.body().length != Amounts.SIZE)) {
+                throw new IllegalArgumentException("a sealed reserve has a body of " + Amounts.SIZE + " bytes");
+            }
+            if (listing.closeNs() >= LAST_CLOSE_NS) {
+                throw new IllegalArgumentException("the close must be before the year 2200");
+            }
+        }
+    }
+
+    /** Bars an account from the auctions listed after this, or with {@code false} admits it to them again. */
+    @Tag(4)
+    record Suspend(String account, boolean suspended) implements Instruction {
+        public Suspend {
+            Names.check("account", account);
+        }
+    }
+
+    /** Auctions listed after this take the new key, and those listed before it still take the old one. */
+    @Tag(5)
+    record ChangeKey(String account, VerifyingKey key) implements Instruction {
+        public ChangeKey {
+            Names.check("account", account);
+        }
+    }
+
+    /** Pays once the auctions listed before it have ended, as much as their charges leave. Later ones cannot use it. */
+    @Tag(6)
+    record PayOut(String reference, List<Transfer> transfers) implements Instruction {
+        public PayOut {
+            Names.check("reference", reference);
+            transfers = rows(transfers);
+        }
+    }
+
+    /** @param reason public text, which whoever shows it must escape */
+    @Tag(7)
+    record Cancel(Digest auction, String reason) implements Instruction {
+        public static final int MAX_REASON_CHARS = 200;
+
+        public Cancel {
+            if (reason.isBlank()
+                    || reason.length() > MAX_REASON_CHARS
+                    || reason.chars().anyMatch(Character::isISOControl)) {
+                throw new IllegalArgumentException("a reason is one line of 1 to " + MAX_REASON_CHARS + " characters");
+            }
+        }
+    }
+
+    /** Ends this cluster's log for good, and names the one cluster that may take over its accounts. */
+    @Tag(8)
+    record HandOver(Roster roster, ThresholdKey key) implements Instruction {
+        public static HandOver to(Cluster next) {
+            return new HandOver(next.roster(), next.key());
+        }
+    }
+
+    /** One page of the previous cluster's final state. Every epoch after the first starts with these, in order. */
+    @Tag(9)
+    record Inherit(Roster roster, ThresholdKey key, CertifiedCheckpoint last, int page, byte[] bytes)
+            implements Instruction {
+        public static List<Inherit> from(Cluster previous, CertifiedCheckpoint last, List<byte[]> pages) {
+            return IntStream.range(0, pages.size())
+                    .mapToObj(page -> new Inherit(previous.roster(), previous.key(), last, page, pages.get(page)))
+                    .toList();
+        }
+    }
+
+    private static <T> List<T> rows(List<T> rows) {
+        if (rows.isEmpty() || rows.size() > MAX_ROWS) {
+            throw new IllegalArgumentException("an order has 1 to " + MAX_ROWS + " rows, not " + rows.size());
+        }
+        return List.copyOf(rows);
+    }
+}

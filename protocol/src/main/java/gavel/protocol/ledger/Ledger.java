@@ -1,0 +1,342 @@
+package gavel.protocol.ledger;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.close.CutProof;
+import gavel.protocol.opening.Blind;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.Settlement;
+import gavel.wire.Digest;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that the control log's blocks lead to, the same on every validator and in an audit. It takes commands as
+ * verified, and belongs to one thread.
+ *
+ * <p>At most one auction is between its close entry and its settlement. Its bidders' funds are fixed at that entry,
+ * and nothing can lower them until it settles: no other auction can charge, and a payout either waits for it or was
+ * left out of those funds. So a winner can always pay.
+ */
+public final class Ledger {
+    public static final int MAX_UNSETTLED = 8;
+    public static final int MAX_AUCTIONS = 100_000;
+
+    private record Judged(Order order, Ruling ruling) {}
+
+    private final Cluster cluster;
+    private final Accounts accounts;
+    private final Succession succession;
+    private final OrderMemory orders = new OrderMemory();
+    private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
+    private final SequencedMap<Digest, Ended> ended = new LinkedHashMap<>();
+    private long height;
+    private long checkpointHeight;
+    private @Nullable Auction lastSettled;
+    private @Nullable Judged judged;
+
+    public Ledger(Cluster cluster) {
+        this.cluster = cluster;
+        this.accounts = new Accounts(cluster);
+        this.succession = new Succession(cluster);
+    }
+
+    /** How many blocks it has applied. */
+    public long height() {
+        return height;
+    }
+
+    /** The height of the latest checkpoint, or 0. One follows a settlement that leaves no auction closed. */
+    public long checkpointHeight() {
+        return checkpointHeight;
+    }
+
+    /** In the order listed. */
+    public Collection<Auction> unsettled() {
+        return List.copyOf(unsettled.values());
+    }
+
+    /** An unsettled auction. */
+    public Optional<Auction> auction(Digest id) {
+        return Optional.ofNullable(unsettled.get(id));
+    }
+
+    public Optional<Ended> ended(Digest id) {
+        return Optional.ofNullable(ended.get(id));
+    }
+
+    /** In the order in which they ended. */
+    public List<Ended> ended() {
+        return List.copyOf(ended.values());
+    }
+
+    /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */
+    public Optional<Auction> lastSettled() {
+        return Optional.ofNullable(lastSettled);
+    }
+
+    public Optional<Account> account(String name) {
+        return accounts.named(name);
+    }
+
+    /** The account that has, or once had, this key. */
+    public Optional<Account> account(VerifyingKey key) {
+        return accounts.owner(key);
+    }
+
+    /** By its number in the order enrolled, from 0. */
+    public Account account(int number) {
+        return accounts.get(number);
+    }
+
+    public int accountCount() {
+        return accounts.count();
+    }
+
+    /** The id of the cluster whose accounts this one took over. */
+    public Optional<Digest> predecessor() {
+        return succession.predecessor();
+    }
+
+    /** The id of the cluster that this one handed over to. Its log is then at an end. */
+    public Optional<Digest> successor() {
+        return succession.successor();
+    }
+
+    public Optional<OrderMemory.Decided> decided(Order order) {
+        return orders.decided(order);
+    }
+
+    /** Whether the command belongs in the next block. */
+    public boolean wants(Command command) {
+        return switch (command) {
+            case Order order -> successor().isEmpty() && decided(order).isEmpty() && !orders.tooOld(order);
+            case Command.CloseShard(CutProof proof) ->
+                proof.shard() >= 0
+                        && proof.shard() < cluster.shards()
+                        && is(
+                                proof.auction(),
+                                auction -> auction.cut(proof.shard()).isEmpty());
+            case Command.PublishBlind(Blind blind) ->
+                is(
+                        blind.auction(),
+                        auction -> auction.unlock().isEmpty()
+                                && auction.blind(blind.validator()).isEmpty());
+            case Command.HoldShard(Digest id, int shard, var _) ->
+                is(id, auction -> auction.cut(shard).isPresent() && !auction.held(shard));
+            case Command.Settle(Settlement settlement) ->
+                is(settlement.auction(), auction -> auction.closeEntry().isPresent());
+        };
+    }
+
+    /** What would become of a wanted order if the next block held it alone. It changes nothing. */
+    public Outcome judge(Order order) {
+        return ruling(order).outcome();
+    }
+
+    /** Applies the next block's commands. Those that are not wanted when their turn comes do nothing. */
+    public void apply(List<Command> commands) {
+        height++;
+        boolean settled = false;
+        for (Command command : commands) {
+            if (wants(command)) {
+                apply(command);
+                settled |= command instanceof Command.Settle;
+            }
+            judged = null;
+        }
+        for (Auction auction : unsettled.values()) {
+            if (!anyClosed()) {
+                auction.closeIfCut(cluster.shards(), height, accounts);
+            }
+            auction.unlockIfHeld(cluster.shards(), height);
+        }
+        if ((settled && !anyClosed()) || successor().isPresent()) {
+            checkpointHeight = height;
+        }
+    }
+
+    /** The state at a checkpoint. Taking it is cheap, and encoding it can be left to another thread. */
+    public Snapshot snapshot() {
+        if (checkpointHeight != height) {
+            throw new IllegalStateException("height " + height + " is not a checkpoint");
+        }
+        return new Snapshot(
+                Snapshot.VERSION,
+                height,
+                accounts.all(),
+                unsettled.values().stream().map(Auction::image).toList(),
+                ended(),
+                orders.image(),
+                predecessor(),
+                successor());
+    }
+
+    /** Jumps to a later, verified state of the same log. Auctions already handed out follow the jump. */
+    public void restore(Snapshot snapshot) {
+        height = snapshot.height();
+        checkpointHeight = height;
+        judged = null;
+        lastSettled = null;
+        snapshot.accounts().forEach(accounts::put);
+        orders.restore(snapshot.orders());
+        succession.restore(snapshot.predecessor(), snapshot.successor());
+        snapshot.ended().forEach(this::record);
+        for (Snapshot.OpenAuction open : snapshot.open()) {
+            unsettled
+                    .computeIfAbsent(
+                            open.id(), id -> new Auction(id, open.number(), open.listedAt(), open.terms(), accounts))
+                    .restore(open);
+        }
+    }
+
+    private void apply(Command command) {
+        switch (command) {
+            case Order order -> {
+                Ruling ruling = ruling(order);
+                ruling.effect().run();
+                orders.remember(new OrderMemory.Decided(order.subject(), order.issuedNs(), height, ruling.outcome()));
+            }
+            case Command.CloseShard(CutProof proof) -> get(proof.auction()).setCut(proof.shard(), proof.cut(cluster));
+            case Command.PublishBlind(Blind blind) -> get(blind.auction()).addBlind(blind);
+            case Command.HoldShard(Digest id, int shard, var _) -> get(id).hold(shard);
+            case Command.Settle(Settlement settlement) -> settle(get(settlement.auction()), settlement.result());
+        }
+    }
+
+    /** An order is judged for the vote and again when it is applied, and a large one is worth judging once. */
+    private Ruling ruling(Order order) {
+        if (judged == null || !judged.order().equals(order)) {
+            try {
+                judged = new Judged(order, rule(order.instruction()));
+            } catch (RefusedException refused) {
+                judged = new Judged(order, Ruling.unchanged(refused.outcome()));
+            }
+        }
+        return judged.ruling();
+    }
+
+    private Ruling rule(Instruction instruction) {
+        RefusedException.unless(
+                !succession.awaitsInheritance() || instruction instanceof Instruction.Inherit,
+                Refusal.NOT_INHERITED,
+                "");
+        AccountOrders draft = new AccountOrders(accounts, listings());
+        return switch (instruction) {
+            case Instruction.Enrol(var rows) -> draft.enrol(rows);
+            case Instruction.Credit(String reference, var rows) ->
+                orders.once(reference, instruction, () -> draft.credit(rows));
+            case Instruction.PayOut(String reference, var rows) ->
+                orders.once(reference, instruction, () -> draft.payOut(rows, firstUnsettled()));
+            case Instruction.Suspend(String account, boolean suspended) -> draft.suspend(account, suspended);
+            case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
+            case Instruction.ListAuction terms -> list(terms);
+            case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
+            case Instruction.HandOver order -> {
+                if (!unsettled.isEmpty()) {
+                    throw new RefusedException(
+                            Refusal.UNSETTLED_AUCTION,
+                            name(unsettled.firstEntry().getValue()));
+                }
+                yield succession.handOver(order);
+            }
+            case Instruction.Inherit order ->
+                succession.inherit(
+                        order,
+                        last -> draft.inherit(last.accounts())
+                                .and(() -> last.orders().references().forEach(orders::use)));
+        };
+    }
+
+    private Ruling list(Instruction.ListAuction terms) {
+        Digest id = terms.listing().id(cluster);
+        String name = terms.listing().name();
+        if (unsettled.containsKey(id)) {
+            return Ruling.REPEATED;
+        }
+        RefusedException.unless(!ended.containsKey(id), Refusal.AUCTION_ENDED, name);
+        RefusedException.unless(
+                unsettled.values().stream().noneMatch(other -> name(other).equals(name)), Refusal.NAME_TAKEN, name);
+        RefusedException.unless(unsettled.size() < MAX_UNSETTLED, Refusal.TOO_MANY_AUCTIONS, name);
+        RefusedException.unless(listings() < MAX_AUCTIONS, Refusal.LEDGER_FULL, name);
+        return new Ruling(
+                new Outcome.Listed(id), () -> unsettled.put(id, new Auction(id, listings(), height, terms, accounts)));
+    }
+
+    private Ruling cancel(Digest id, String reason) {
+        Ended over = ended.get(id);
+        if (over != null) {
+            RefusedException.unless(over.cancelled().isPresent(), Refusal.PAST_CLOSE_ENTRY, over.name());
+            return Ruling.REPEATED;
+        }
+        Auction auction = auction(id).orElseThrow(() -> new RefusedException(Refusal.UNKNOWN_AUCTION, id.toString()));
+        RefusedException.unless(auction.stage() == Stage.OPEN, Refusal.PAST_CLOSE_ENTRY, name(auction));
+        return new Ruling(new Outcome.Cancelled(id, reason), () -> end(auction, Optional.of(reason)));
+    }
+
+    private void settle(Auction auction, CertifiedResult result) {
+        for (var lot : result.result().lots()) {
+            lot.winner()
+                    .ifPresent(winner -> accounts.put(
+                            accounts.named(winner.account()).orElseThrow().charge(winner.amount())));
+        }
+        auction.setResult(result);
+        lastSettled = auction;
+        end(auction, Optional.empty());
+    }
+
+    private void end(Auction auction, Optional<String> cancelled) {
+        Listing listing = auction.listing();
+        record(new Ended(
+                auction.id(),
+                listing.name(),
+                listing.closeNs(),
+                listing.lots().size(),
+                auction.listedAt(),
+                checkpointHeight,
+                height,
+                cancelled));
+        accounts.payDue(firstUnsettled());
+    }
+
+    private void record(Ended end) {
+        ended.put(end.id(), end);
+        Auction auction = unsettled.remove(end.id());
+        if (auction != null) {
+            auction.end(end);
+        }
+    }
+
+    /** How many auctions have been listed, and so the number of the next. */
+    private int listings() {
+        return unsettled.size() + ended.size();
+    }
+
+    private int firstUnsettled() {
+        return unsettled.isEmpty()
+                ? listings()
+                : unsettled.firstEntry().getValue().number();
+    }
+
+    private boolean anyClosed() {
+        return unsettled.values().stream().anyMatch(auction -> auction.stage() != Stage.OPEN);
+    }
+
+    private boolean is(Digest id, Predicate<Auction> condition) {
+        return auction(id).filter(condition).isPresent();
+    }
+
+    private Auction get(Digest id) {
+        return auction(id).orElseThrow();
+    }
+
+    private static String name(Auction auction) {
+        return auction.listing().name();
+    }
+}

@@ -1,0 +1,88 @@
+package gavel.protocol.ledger;
+
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.Wire;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * What stops an order acting twice, in bounded memory. When an order is forgotten, so is the right to log any order
+ * dated that early. References guard against people, who sign the same file twice; the latest 65,536 are kept.
+ */
+public final class OrderMemory {
+    static final int MAX_ORDERS = 4096;
+    static final int MAX_REFERENCES = 65_536;
+    private static final Domain CONTENT = new Domain("reference");
+
+    /** @param height the block that holds the order */
+    public record Decided(Digest order, long issuedNs, long height, Outcome outcome) {}
+
+    public record Reference(String name, Digest content) {}
+
+    public record Image(long forgottenNs, List<Decided> orders, List<Reference> references) {}
+
+    private final Map<Digest, Decided> byOrder = new HashMap<>();
+    private final TreeSet<Decided> byAge =
+            new TreeSet<>(Comparator.comparingLong(Decided::issuedNs).thenComparing(Decided::order));
+    private final SequencedMap<String, Reference> references = new LinkedHashMap<>();
+    private long forgottenNs;
+
+    OrderMemory() {}
+
+    Optional<Decided> decided(Order order) {
+        return Optional.ofNullable(byOrder.get(order.subject()));
+    }
+
+    boolean tooOld(Order order) {
+        return order.issuedNs() <= forgottenNs;
+    }
+
+    void remember(Decided decided) {
+        byOrder.put(decided.order(), decided);
+        byAge.add(decided);
+        if (byAge.size() > MAX_ORDERS) {
+            Decided oldest = byAge.removeFirst();
+            byOrder.remove(oldest.order());
+            forgottenNs = oldest.issuedNs();
+        }
+    }
+
+    /** Rules on an instruction that moves money under a reference. */
+    Ruling once(String name, Instruction instruction, Supplier<Ruling> judge) {
+        Reference reference = new Reference(name, CONTENT.hash(Wire.encode(Instruction.class, instruction)));
+        Reference earlier = references.get(name);
+        if (earlier == null) {
+            return judge.get().and(() -> use(reference));
+        }
+        RefusedException.unless(earlier.equals(reference), Refusal.REFERENCE_TAKEN, name);
+        return Ruling.REPEATED;
+    }
+
+    void use(Reference reference) {
+        references.put(reference.name(), reference);
+        if (references.size() > MAX_REFERENCES) {
+            references.pollFirstEntry();
+        }
+    }
+
+    Image image() {
+        return new Image(forgottenNs, List.copyOf(byAge), List.copyOf(references.values()));
+    }
+
+    void restore(Image image) {
+        byOrder.clear();
+        byAge.clear();
+        references.clear();
+        forgottenNs = image.forgottenNs();
+        image.orders().forEach(this::remember);
+        image.references().forEach(this::use);
+    }
+}

@@ -1,0 +1,28 @@
+package gavel.protocol.ledger;
+
+import gavel.wire.Digest;
+import gavel.wire.Tag;
+
+/** What became of an order. */
+public sealed interface Outcome {
+    @Tag(1)
+    record Applied() implements Outcome {}
+
+    /** An earlier order had already done this, so nothing changed. */
+    @Tag(2)
+    record Repeated() implements Outcome {}
+
+    @Tag(3)
+    record Listed(Digest auction) implements Outcome {}
+
+    @Tag(4)
+    record Cancelled(Digest auction, String reason) implements Outcome {}
+
+    /** @param culprit the account, auction or reference at fault, or empty */
+    @Tag(5)
+    record Refused(Refusal refusal, String culprit) implements Outcome {
+        public String explanation() {
+            return culprit.isEmpty() ? refusal.explanation() : culprit + ": " + refusal.explanation();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package gavel.protocol.ledger;
+
+/** Why an order has no effect. New refusals go at the end. */
+public enum Refusal {
+    BAD_SIGNATURE("the order is not signed by this cluster's exchange key"),
+    BUSY("this validator has too many orders waiting; send the same order again"),
+    TOO_OLD("the order is dated before all that the ledger remembers; check the clock and sign it again"),
+    UNKNOWN_ACCOUNT("no such account is enrolled"),
+    ACCOUNT_EXISTS("the account is enrolled with another key"),
+    KEY_TAKEN("the key has been used before, and a key belongs to one account for ever"),
+    REFERENCE_TAKEN("the reference was used for a different order"),
+    TOO_MUCH_MONEY("the account's credits would pass 2^53 cents"),
+    INSUFFICIENT_FUNDS("the payout is more than the account has free"),
+    TOO_MANY_CHANGES("the account has too many key changes, suspensions or waiting payouts"),
+    LEDGER_FULL("the ledger has reached its limit of accounts or auctions"),
+    NAME_TAKEN("another unsettled auction has this name"),
+    TOO_MANY_AUCTIONS("too many auctions are unsettled"),
+    AUCTION_ENDED("the auction has ended; list it under another name or close time"),
+    UNKNOWN_AUCTION("no such auction is listed"),
+    PAST_CLOSE_ENTRY("the auction's close entry is in the log, so it can no longer be cancelled"),
+    UNSETTLED_AUCTION("the cluster cannot hand over while this auction is unsettled"),
+    BAD_SUCCESSOR("the next cluster needs the next epoch, and a key made for its members"),
+    HANDED_OVER("this cluster has handed over to the next epoch"),
+    NOT_INHERITED("this cluster has not yet taken over the previous epoch's accounts"),
+    BAD_INHERITANCE("this is not the next page of a certified final state that names this cluster");
+
+    private final String explanation;
+
+    Refusal(String explanation) {
+        this.explanation = explanation;
+    }
+
+    public String explanation() {
+        return explanation;
+    }
+}

@@ -1,0 +1,101 @@
+package gavel.protocol.ledger;
+
+import gavel.crypto.tdh2.ThresholdKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.wire.Digest;
+import gavel.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Where a ledger's accounts came from, and where they went. */
+final class Succession {
+    /** More than a ledger at every limit needs. */
+    private static final int MAX_PAGES = 96;
+
+    private final Cluster cluster;
+    private final List<byte[]> pages = new ArrayList<>();
+    private @Nullable Checkpoint arriving;
+    private Optional<Digest> predecessor = Optional.empty();
+    private Optional<Digest> successor = Optional.empty();
+
+    Succession(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    Optional<Digest> predecessor() {
+        return predecessor;
+    }
+
+    Optional<Digest> successor() {
+        return successor;
+    }
+
+    boolean awaitsInheritance() {
+        return cluster.roster().epoch() > 1 && predecessor.isEmpty();
+    }
+
+    Ruling handOver(Instruction.HandOver order) {
+        Cluster next = neighbour(order.roster(), order.key(), 1, Refusal.BAD_SUCCESSOR);
+        return Ruling.applied(() -> successor = Optional.of(next.id()));
+    }
+
+    /** @param takeOver rules on the whole state, once its last page is here */
+    Ruling inherit(Instruction.Inherit order, Function<Snapshot, Ruling> takeOver) {
+        Cluster previous = neighbour(order.roster(), order.key(), -1, Refusal.BAD_INHERITANCE);
+        Checkpoint last = order.last().checkpoint();
+        require(last.successor().equals(Optional.of(cluster.id()))
+                && last.pages().size() <= MAX_PAGES
+                && last.hasPage(order.page(), order.bytes())
+                && order.last().verify(previous));
+        if (predecessor.isPresent()) {
+            require(predecessor.get().equals(previous.id()));
+            return Ruling.REPEATED;
+        }
+        List<byte[]> received = new ArrayList<>(last.equals(arriving) ? pages : List.of());
+        if (order.page() < received.size()) {
+            return Ruling.REPEATED;
+        }
+        require(order.page() == received.size());
+        received.add(order.bytes());
+        if (received.size() < last.pages().size()) {
+            return Ruling.applied(() -> {
+                arriving = last;
+                pages.clear();
+                pages.addAll(received);
+            });
+        }
+        return takeOver.apply(decode(received)).and(() -> restore(Optional.of(previous.id()), Optional.empty()));
+    }
+
+    void restore(Optional<Digest> from, Optional<Digest> to) {
+        predecessor = from;
+        successor = to;
+        arriving = null;
+        pages.clear();
+    }
+
+    private Cluster neighbour(Roster roster, ThresholdKey key, int epochsLater, Refusal refusal) {
+        RefusedException.unless(roster.epoch() == cluster.roster().epoch() + epochsLater, refusal, "");
+        try {
+            return new Cluster(roster, key);
+        } catch (IllegalArgumentException _) {
+            throw new RefusedException(refusal, "");
+        }
+    }
+
+    private static Snapshot decode(List<byte[]> pages) {
+        try {
+            return Snapshot.of(pages);
+        } catch (MalformedException _) {
+            throw new RefusedException(Refusal.BAD_INHERITANCE, "");
+        }
+    }
+
+    private static void require(boolean condition) {
+        RefusedException.unless(condition, Refusal.BAD_INHERITANCE, "");
+    }
+}
