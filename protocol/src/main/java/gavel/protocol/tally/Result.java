@@ -17,6 +17,8 @@ import java.util.Optional;
  */
 public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots) {
     /**
+     * Picks each lot's winner: the best of the shards' best bids, if it reaches the reserve.
+     *
      * @param reserveCents one for each lot, or {@link Amounts#UNOPENABLE}
      * @param tallies one for each shard, in order
      */
