@@ -1,0 +1,59 @@
+package gavel.core.message;
+
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.tally.Certified;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.CertifiedTally;
+import gavel.protocol.tally.RowsStored;
+import gavel.wire.Digest;
+import gavel.wire.Tag;
+import java.util.List;
+
+/** One auction's traffic from the opened amounts to the settlement. */
+public sealed interface TallyMessage extends Message {
+    Digest auction();
+
+    /** The kinds of {@link Certified} value. */
+    enum Kind {
+        TALLY,
+        RESULT,
+        ROWS_STORED
+    }
+
+    /** Names one {@link Certified} value of an auction by the shard that signs it. */
+    record Item(Kind kind, int shard) {
+        public static final Item RESULT = new Item(Kind.RESULT, 0);
+
+        public static Item of(Certified value) {
+            return switch (value) {
+                case CertifiedTally tally -> new Item(Kind.TALLY, tally.tally().shard());
+                case CertifiedResult _ -> RESULT;
+                case RowsStored stored -> new Item(Kind.ROWS_STORED, stored.shard());
+            };
+        }
+    }
+
+    /** A vote, to the whole of the voter's shard. Each process works the statement out for itself. */
+    @Tag(130)
+    record Signed(Digest auction, Kind kind, Vote vote) implements TallyMessage {}
+
+    /** What the sender holds. */
+    @Tag(131)
+    record Holds(Digest auction, List<Item> items) implements TallyMessage {}
+
+    @Tag(132)
+    record Wants(Digest auction, Item item) implements TallyMessage {}
+
+    @Tag(133)
+    record Gives(Certified value) implements TallyMessage {
+        @Override
+        public Digest auction() {
+            return value.auction();
+        }
+
+        @Override
+        public boolean bulk() {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package gavel.core.tally;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.TallyMessage;
+import gavel.core.message.TallyMessage.Item;
+import gavel.core.message.TallyMessage.Kind;
+import gavel.protocol.tally.Certified;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Gets an auction's certified values to the processes that need them. Holders say what they have and others ask, so a
+ * tally of megabytes crosses to each process about once.
+ *
+ * <p>A value crosses shards only inside an organisation, and is then passed on within the first shard. The 14 honest
+ * processes of any shard share at least seven organisations with the first shard's, so that always suffices, and no
+ * process needs a connection beyond its shard and its organisation.
+ */
+final class Courier {
+    private static final long PATIENCE_NS = Duration.ofSeconds(1).toNanos();
+
+    /** The hunt for one item. Those who claim it are asked in turn, so a liar cannot keep the place. */
+    private static final class Request {
+        final Deque<Peer> claimants = new ArrayDeque<>();
+        final Set<Peer> asked = new HashSet<>();
+        long dueNs;
+    }
+
+    private final Self self;
+    private final Digest auction;
+    private final Runnable onHeld;
+    private final Map<Item, Certified> held = new LinkedHashMap<>();
+    private final Map<Item, Request> requests = new HashMap<>();
+
+    Courier(Self self, Digest auction, Runnable onHeld) {
+        this.self = self;
+        this.auction = auction;
+        this.onHeld = onHeld;
+    }
+
+    boolean holds(Item item) {
+        return held.containsKey(item);
+    }
+
+    <T extends Certified> Optional<T> get(Item item, Class<T> type) {
+        return Optional.ofNullable(held.get(item)).map(type::cast);
+    }
+
+    /** Takes a value that is known to be certified. */
+    void hold(Certified value) {
+        Item item = Item.of(value);
+        if (held.putIfAbsent(item, value) == null) {
+            requests.remove(item);
+            if (self.shard() != 0) {
+                self.send(ownFirst(), new TallyMessage.Holds(auction, List.of(item)));
+            }
+            onHeld.run();
+        }
+    }
+
+    /** Tells all who may need it what is held here. */
+    void advertise() {
+        if (!held.isEmpty()) {
+            TallyMessage holds = new TallyMessage.Holds(auction, List.copyOf(held.keySet()));
+            self.broadcast(holds);
+            if (self.shard() != 0) {
+                self.send(ownFirst(), holds);
+            }
+        }
+    }
+
+    void onHolds(Peer from, List<Item> items) {
+        for (Item item : items) {
+            if (needs(item)) {
+                ask(item, from);
+            }
+        }
+    }
+
+    void onWants(Peer from, Item item) {
+        Certified value = held.get(item);
+        if (value != null) {
+            self.send(from, new TallyMessage.Gives(value));
+        }
+    }
+
+    void onGives(Peer from, Certified value) {
+        Request request = requests.get(Item.of(value));
+        if (request != null && request.asked.remove(from)) {
+            self.host().work(Host.Priority.NORMAL, () -> value.verify(self.cluster()), sound -> {
+                if (sound) {
+                    hold(value);
+                }
+            });
+        }
+    }
+
+    private void ask(Item item, Peer claimant) {
+        long nowNs = self.host().monotonicNs();
+        Request request = requests.computeIfAbsent(item, _ -> new Request());
+        boolean first = request.claimants.isEmpty();
+        if (!request.claimants.contains(claimant)) {
+            request.claimants.addFirst(claimant);
+        }
+        if (first || nowNs - request.dueNs >= 0) {
+            Peer next = request.claimants.removeFirst();
+            request.claimants.addLast(next);
+            request.asked.add(next);
+            request.dueNs = nowNs + PATIENCE_NS;
+            self.send(next, new TallyMessage.Wants(auction, item));
+        }
+    }
+
+    private boolean needs(Item item) {
+        if (holds(item) || item.shard() < 0 || item.shard() >= self.cluster().shards()) {
+            return false;
+        }
+        if (self.shard() != 0) {
+            return item.shard() == self.shard() && item.kind() != Kind.RESULT;
+        }
+        return switch (item.kind()) {
+            case TALLY -> item.shard() != 0 && !holds(Item.RESULT);
+            case RESULT -> item.shard() == 0;
+            case ROWS_STORED -> true;
+        };
+    }
+
+    private Peer ownFirst() {
+        return new Peer(self.validator(), 0);
+    }
+}

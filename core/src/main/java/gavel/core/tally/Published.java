@@ -1,0 +1,53 @@
+package gavel.core.tally;
+
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.Summary;
+import gavel.wire.MerkleTree;
+import org.jspecify.annotations.Nullable;
+
+/** An auction's certified result, ready to be served many times over. Safe from any thread. */
+public final class Published {
+    private final CertifiedResult result;
+    private final byte[] encoded;
+    private @Nullable MerkleTree tree;
+    private @Nullable Summary summary;
+
+    Published(CertifiedResult result, byte[] encoded) {
+        this.result = result;
+        this.encoded = encoded;
+    }
+
+    public CertifiedResult result() {
+        return result;
+    }
+
+    /** The {@link Wire} encoding of {@link #result}. Never change it. */
+    public byte[] encoded() {
+        return encoded;
+    }
+
+    public synchronized Summary summary() {
+        if (summary == null) {
+            summary = result.result().summary(tree());
+        }
+        return summary;
+    }
+
+    public int lots() {
+        return result.result().lots().size();
+    }
+
+    /** The lot at this position in the listing, from 0 to below {@link #lots}. */
+    public ProvedLot lot(int lot) {
+        return new ProvedLot(
+                summary(), result.certificate(), result.result().lots().get(lot), tree().path(lot));
+    }
+
+    private synchronized MerkleTree tree() {
+        if (tree == null) {
+            tree = result.result().tree();
+        }
+        return tree;
+    }
+}

@@ -1,0 +1,181 @@
+package gavel.core.tally;
+
+import gavel.core.Self;
+import gavel.core.Table;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.Page;
+import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.ProvedRow;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.Revealed;
+import gavel.protocol.tally.SlotFate;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * What this process can tell readers of the auctions that have a result. The public methods are safe from any thread,
+ * and may read the store. No row is given out before its auction's result, so a lot opens in all shards or in none.
+ */
+public final class Results {
+    /** The most pages in one answer: about 2 MB. */
+    public static final int MAX_PAGES = 320;
+
+    private static final int CACHED_RESULTS = 8;
+    private static final Table<CertifiedResult> RESULTS = new Table<>("result", CertifiedResult.class);
+
+    private final Self self;
+    private final List<Consumer<Digest>> subscribers = new CopyOnWriteArrayList<>();
+
+    // What the store may not show yet.
+    private final Map<Digest, Published> unsyncedResults = new ConcurrentHashMap<>();
+    private final Map<Digest, Rows> unsyncedRows = new ConcurrentHashMap<>();
+
+    private final LinkedHashMap<Digest, Published> recent = new LinkedHashMap<>(CACHED_RESULTS, 1, true);
+
+    public Results(Self self) {
+        this.self = self;
+    }
+
+    /**
+     * Calls {@code subscriber} on the core thread whenever an auction's result or rows become readable. To wait for
+     * one without a gap, register the wait first and then look.
+     */
+    public void subscribe(Consumer<Digest> subscriber) {
+        subscribers.add(subscriber);
+    }
+
+    public Optional<Published> published(Digest auction) {
+        return Optional.ofNullable(unsyncedResults.get(auction))
+                .or(() -> recall(auction))
+                .or(() -> self.store()
+                        .get(RESULTS.key(auction))
+                        .map(bytes -> remember(new Published(Wire.decode(CertifiedResult.class, bytes), bytes))));
+    }
+
+    /**
+     * This shard's pages in order, from page {@code number} of {@code lot} to the end of {@code lastLot}, and no more
+     * than {@code limit} or {@link #MAX_PAGES}. The list is empty if there is no such page.
+     *
+     * @return nothing if this process does not hold the auction's rows
+     */
+    public Optional<List<ProvedPage>> pages(Digest auction, int lot, int number, int lastLot, int limit) {
+        return published(auction)
+                .flatMap(published -> rows(published).map(rows -> {
+                    int last = Math.min(lastLot, published.lots() - 1);
+                    List<ProvedPage> pages = new ArrayList<>();
+                    Optional<ProvedPage> next =
+                            lot >= 0 && lot <= last && number >= 0 ? rows.page(lot, number) : Optional.empty();
+                    while (next.isPresent() && pages.size() < Math.min(limit, MAX_PAGES)) {
+                        pages.add(next.get());
+                        next = after(next.get().page(), rows, last);
+                    }
+                    return pages;
+                }));
+    }
+
+    /** What became of a slot whose account lives in this shard. */
+    public SlotFate fate(Digest auction, Digest slot) {
+        return published(auction)
+                .flatMap(published -> rows(published)
+                        .map(rows -> rows.find(slot)
+                                .<SlotFate>map(page -> new SlotFate.Included(
+                                        new ProvedRow(published.lot(page.page().lot()), page)))
+                                .orElseGet(SlotFate.Excluded::new)))
+                .orElseGet(SlotFate.Unknown::new);
+    }
+
+    /** Whether this process holds the auction's result and this shard's rows. */
+    public boolean hasRows(Digest auction) {
+        return rows(auction).isPresent() && published(auction).isPresent();
+    }
+
+    /** Whether the store holds both. It does not decode the result, so it is cheap for old auctions. */
+    boolean isStored(Digest auction) {
+        return StoredRows.load(self.store(), auction).isPresent()
+                && self.store().get(RESULTS.key(auction)).isPresent();
+    }
+
+    /** Serves a verified result from now on, and runs {@code stored} once it is durable. */
+    void publish(CertifiedResult result, Runnable stored) {
+        Published published = new Published(result, Wire.encode(result));
+        unsyncedResults.put(result.auction(), published);
+        announce(result.auction());
+        self.store().put(RESULTS.key(result.auction()), published.encoded());
+        self.store().afterSync(() -> {
+            remember(published);
+            unsyncedResults.remove(result.auction());
+            stored.run();
+        });
+    }
+
+    /** Serves this shard's rows whenever there is a result, and runs {@code stored} once they are durable. */
+    void keep(Revealed revealed, Runnable stored) {
+        Digest auction = revealed.tally().auction();
+        if (StoredRows.load(self.store(), auction).isPresent()) {
+            self.store().afterSync(stored);
+            return;
+        }
+        unsyncedRows.put(auction, new Rows.InMemory(revealed));
+        announce(auction);
+        StoredRows.Writer writer = new StoredRows.Writer(auction);
+        Iterator<Integer> leaves = IntStream.range(0, revealed.leaves()).iterator();
+        PacedWrites.write(
+                self.host(),
+                () -> leaves.hasNext()
+                        ? Optional.of(put(writer, revealed, leaves.next()))
+                        : writer.closing(revealed.tally().revealed()),
+                () -> {
+                    unsyncedRows.remove(auction);
+                    stored.run();
+                });
+    }
+
+    void announce(Digest auction) {
+        subscribers.forEach(subscriber -> subscriber.accept(auction));
+    }
+
+    private static StoredRows.Put put(StoredRows.Writer writer, Revealed revealed, int leaf) {
+        int lot = revealed.lotOf(leaf);
+        return writer.page(lot, leaf - revealed.firstLeaf(lot), revealed.encodedPage(leaf), revealed.slots(leaf));
+    }
+
+    private static Optional<ProvedPage> after(Page page, Rows rows, int lastLot) {
+        if (!page.endsLot()) {
+            return rows.page(page.lot(), page.number() + 1);
+        }
+        return page.lot() < lastLot ? rows.page(page.lot() + 1, 0) : Optional.empty();
+    }
+
+    private Optional<Rows> rows(Digest auction) {
+        return Optional.ofNullable(unsyncedRows.get(auction)).or(() -> StoredRows.load(self.store(), auction));
+    }
+
+    /** Only the rows that the quorum signed: "excluded" comes with no proof, so nobody else could catch other ones. */
+    private Optional<Rows> rows(Published published) {
+        Result result = published.result().result();
+        return rows(result.auction())
+                .filter(rows -> rows.root().equals(result.revealed().get(self.shard())));
+    }
+
+    private synchronized Optional<Published> recall(Digest auction) {
+        return Optional.ofNullable(recent.get(auction));
+    }
+
+    private synchronized Published remember(Published published) {
+        recent.put(published.result().auction(), published);
+        if (recent.size() > CACHED_RESULTS) {
+            recent.pollFirstEntry();
+        }
+        return published;
+    }
+}

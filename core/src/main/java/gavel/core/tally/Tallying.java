@@ -1,0 +1,235 @@
+package gavel.core.tally;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.lane.FirmLanes;
+import gavel.core.message.TallyMessage;
+import gavel.core.message.TallyMessage.Item;
+import gavel.core.message.TallyMessage.Kind;
+import gavel.protocol.Listing;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.opening.Opened;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.tally.Certified;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.CertifiedTally;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.Revealed;
+import gavel.protocol.tally.RowsStored;
+import gavel.protocol.tally.Settlement;
+import gavel.protocol.tally.Tally;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One auction in one process, from the close entry to the settlement.
+ *
+ * <ol>
+ *   <li>Every process works out its shard's rows and tally.
+ *   <li>Each shard but the first certifies its tally. The first needs no certificate for what it worked out itself.
+ *   <li>The first shard merges the tallies with the reserves, certifies the result, and publishes it at once.
+ *   <li>Every process stores its rows, and each shard certifies that.
+ *   <li>The first shard submits the settlement, and the log takes the result to everyone else.
+ * </ol>
+ *
+ * <p>Nothing here is stored before step 3: a process that restarts before the settlement does it all again.
+ */
+public final class Tallying {
+    private static final Duration RETRY = Duration.ofMillis(200);
+
+    private record Own(Revealed revealed, long[] reserveCents) {}
+
+    private final Self self;
+    private final Auction auction;
+    private final Results results;
+    private final Consumer<Command> submit;
+    private final Runnable onChange;
+    private final Revealing revealing;
+    private final Courier courier;
+
+    /** On the result in the first shard, and on the tally in any other. */
+    private final Poll outcome;
+
+    private final Poll storage;
+
+    private @Nullable Own own;
+    private final Set<Step> begun = EnumSet.noneOf(Step.class);
+    private boolean resultStored;
+    private boolean rowsStored;
+    private boolean stopped;
+
+    private enum Step {
+        RETRYING,
+        SIGNING,
+        PUBLISHING,
+        STORING,
+        SETTLING
+    }
+
+    /** {@code onChange} runs when {@link #finished} may have turned true. */
+    public Tallying(
+            Self self,
+            Auction auction,
+            FirmLanes lanes,
+            Supplier<Optional<Opened>> opened,
+            Results results,
+            Consumer<Command> submit,
+            Runnable onChange) {
+        this.self = self;
+        this.auction = auction;
+        this.results = results;
+        this.submit = submit;
+        this.onChange = onChange;
+        this.courier = new Courier(self, auction.id(), this::advance);
+        this.outcome = new Poll(self, auction.id(), self.shard() == 0 ? Kind.RESULT : Kind.TALLY, courier::hold);
+        this.storage = new Poll(self, auction.id(), Kind.ROWS_STORED, courier::hold);
+        this.revealing = new Revealing(self, auction, lanes, opened, (revealed, amounts) -> {
+            own = new Own(revealed, amounts.reserves());
+            advance();
+        });
+    }
+
+    public void advance() {
+        if (stopped || auction.closeEntry().isEmpty()) {
+            return;
+        }
+        if (begun.add(Step.RETRYING)) {
+            self.repeat(RETRY, this::retry);
+        }
+        revealing.advance();
+        Optional<CertifiedResult> result = auction.result().or(() -> courier.get(Item.RESULT, CertifiedResult.class));
+        if (result.isPresent() && begun.add(Step.PUBLISHING)) {
+            results.publish(result.get(), () -> {
+                resultStored = true;
+                onChange.run();
+            });
+        }
+        if (own != null) {
+            if (result.isPresent() || courier.holds(outcome.item())) {
+                store(own.revealed());
+            } else {
+                sign(own);
+            }
+        }
+        if (!settled()) {
+            outcome.advance();
+            storage.advance();
+            result.ifPresent(this::settle);
+        }
+    }
+
+    public void onMessage(Peer from, TallyMessage message) {
+        if (stopped || settled()) {
+            return;
+        }
+        switch (message) {
+            case TallyMessage.Signed(var _, Kind kind, Vote vote) -> {
+                for (Poll poll : List.of(outcome, storage)) {
+                    if (poll.item().equals(new Item(kind, from.shard()))) {
+                        poll.onVote(from.validator(), vote);
+                    }
+                }
+            }
+            case TallyMessage.Holds holds -> courier.onHolds(from, holds.items());
+            case TallyMessage.Wants wants -> courier.onWants(from, wants.item());
+            case TallyMessage.Gives gives -> courier.onGives(from, gives.value());
+        }
+    }
+
+    /** Whether the result and this shard's rows are on disk here. */
+    public boolean finished() {
+        return resultStored && rowsStored;
+    }
+
+    /** Ends all timers. Rows that are being stored still get there. */
+    public void stop() {
+        stopped = true;
+    }
+
+    private boolean settled() {
+        return auction.stage() == Stage.SETTLED;
+    }
+
+    private void sign(Own own) {
+        Tally tally = own.revealed().tally();
+        if (self.shard() != 0) {
+            if (begun.add(Step.SIGNING)) {
+                open(() -> new Proposal(tally.statement(), certificate -> new CertifiedTally(tally, certificate)));
+            }
+            return;
+        }
+        List<Tally> tallies = new ArrayList<>(List.of(tally));
+        for (int shard = 1; shard < self.cluster().shards(); shard++) {
+            courier.get(new Item(Kind.TALLY, shard), CertifiedTally.class)
+                    .ifPresent(other -> tallies.add(other.tally()));
+        }
+        if (tallies.size() == self.cluster().shards() && begun.add(Step.SIGNING)) {
+            Listing listing = auction.listing();
+            open(() -> {
+                Result result = Result.merge(listing, own.reserveCents(), tallies);
+                return new Proposal(
+                        result.summary().statement(), certificate -> new CertifiedResult(result, certificate));
+            });
+        }
+    }
+
+    private record Proposal(Digest statement, Function<Certificate, Certified> certify) {}
+
+    private void open(Supplier<Proposal> job) {
+        self.host().work(Host.Priority.NORMAL, job, proposal -> outcome.open(proposal.statement(), proposal.certify()));
+    }
+
+    /** Only once the outcome is certified, so that the disk and the workers never hold that up. */
+    private void store(Revealed revealed) {
+        if (begun.add(Step.STORING)) {
+            Digest root = revealed.tally().revealed();
+            results.keep(revealed, () -> {
+                rowsStored = true;
+                if (!stopped && !settled()) {
+                    storage.open(
+                            RowsStored.statement(auction.id(), root),
+                            certificate -> new RowsStored(auction.id(), self.shard(), root, certificate));
+                }
+                onChange.run();
+            });
+        }
+    }
+
+    private void settle(CertifiedResult result) {
+        List<Certificate> stored = IntStream.range(0, self.cluster().shards())
+                .mapToObj(shard -> courier.get(new Item(Kind.ROWS_STORED, shard), RowsStored.class))
+                .flatMap(Optional::stream)
+                .map(RowsStored::certificate)
+                .toList();
+        if (self.shard() == 0 && stored.size() == self.cluster().shards() && begun.add(Step.SETTLING)) {
+            submit.accept(new Command.Settle(new Settlement(result, stored)));
+        }
+    }
+
+    private boolean retry() {
+        if (stopped || settled()) {
+            return false;
+        }
+        for (Poll poll : List.of(outcome, storage)) {
+            if (!courier.holds(poll.item())) {
+                poll.vote();
+            }
+        }
+        courier.advertise();
+        return true;
+    }
+}
