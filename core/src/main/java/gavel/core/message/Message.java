@@ -6,7 +6,8 @@ import gavel.wire.Tag;
  * What one process sends another. Tags: 1-19 recovery, 20-49 lanes and the close, 50-89 the log, 90-129 opening,
  * 130-159 tallies. Any field may be a lie, so a handler checks every index and size before it uses it.
  */
-public sealed interface Message permits Message.Heartbeat, RecoveryMessage, LaneMessage, TallyMessage, ResultMessage {
+public sealed interface Message
+        permits Message.Heartbeat, OpeningMessage, RecoveryMessage, LaneMessage, TallyMessage, ResultMessage {
     /** No encoded message is longer. */
     int MAX_BYTES = 32 << 20;
 

@@ -1,0 +1,67 @@
+package gavel.core.opening;
+
+import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Shared;
+import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.Fold;
+import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** How far one checked chunk has got in this process. */
+final class ChunkState {
+    /** An opener's latest proposal, with the work done on it here. */
+    record Offer(Elements elements, Fold fold, Confirm confirm) {}
+
+    private record Sign(int opener, Class<?> kind) {}
+
+    final ChunkId id;
+    final Chunk chunk;
+    /** A bit for each validator whose turn to open it comes before this one's. */
+    final long ahead;
+
+    final long checkedNs;
+    final Map<Integer, Offer> offers = new HashMap<>();
+
+    /** This validator's shares, kept for a second opener. */
+    @Nullable
+    Shared shared;
+
+    /** Whether a combination of it is being verified. */
+    boolean accepting;
+
+    /** Whether a verified combination of it is held. */
+    boolean held;
+
+    /** When an opener last showed that it was at work on it. */
+    long attendedNs = Long.MIN_VALUE;
+
+    /** When its combination was last asked for. */
+    long wantedNs = Long.MIN_VALUE;
+
+    private final Set<Sign> signs = new HashSet<>();
+
+    ChunkState(ChunkId id, Chunk chunk, long ahead, long checkedNs) {
+        this.id = id;
+        this.chunk = chunk;
+        this.ahead = ahead;
+        this.checkedNs = checkedNs;
+    }
+
+    /** Each kind of message counts once from each opener, so that one who never finishes cannot keep others off. */
+    void attend(int opener, Class<?> kind, long nowNs) {
+        if (signs.add(new Sign(opener, kind))) {
+            attendedNs = nowNs;
+        }
+    }
+
+    void hold() {
+        held = true;
+        offers.clear();
+        signs.clear();
+    }
+}

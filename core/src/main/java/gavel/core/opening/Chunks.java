@@ -1,0 +1,127 @@
+package gavel.core.opening;
+
+import gavel.core.Self;
+import gavel.core.lane.FirmLanes;
+import gavel.core.opening.Jobs.Step;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Opened;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Divides the firm lanes and the reserves into chunks, and checks each one's proofs. Nothing else makes a {@link
+ * ChunkState}, so no share is ever made of a bid that could still miss the cut.
+ */
+final class Chunks {
+    private final Self self;
+    private final Auction auction;
+    private final FirmLanes lanes;
+    private final Jobs jobs;
+    private final Turns turns;
+    private final Map<Optional<LaneId>, ChunkId> next = new HashMap<>();
+    private final Map<ChunkId, ChunkState> checked = new LinkedHashMap<>();
+    private final Map<ChunkId, ChunkState> unheld = new LinkedHashMap<>();
+    private final SortedMap<ChunkId, long[]> amounts = new TreeMap<>();
+    private int found;
+    private boolean foundAll;
+
+    Chunks(Self self, Auction auction, FirmLanes lanes, Jobs jobs, Turns turns) {
+        this.self = self;
+        this.auction = auction;
+        this.lanes = lanes;
+        this.jobs = jobs;
+        this.turns = turns;
+    }
+
+    /** Starts checking each chunk that has become whole. */
+    void discover(Consumer<ChunkState> onChecked) {
+        if (foundAll) {
+            return;
+        }
+        Digest id = auction.id();
+        List<Ciphertext> reserves = self.shard() == 0 ? auction.reserves() : List.of();
+        for (ChunkId chunk : newlyWhole(Optional.empty(), reserves.size(), true)) {
+            check(chunk, () -> Chunk.ofReserves(self.cluster(), id, chunk, reserves), onChecked);
+        }
+        for (LaneId lane : lanes.lanes()) {
+            List<CheckedBatch> firm = lanes.firm(lane);
+            for (ChunkId chunk : newlyWhole(Optional.of(lane), Opened.length(firm), lanes.complete(lane))) {
+                List<CheckedBatch> batches = overlapping(firm, chunk);
+                check(chunk, () -> Chunk.ofBids(self.cluster(), id, chunk, batches), onChecked);
+            }
+        }
+        foundAll = lanes.complete();
+    }
+
+    Optional<ChunkState> get(ChunkId id) {
+        return Optional.ofNullable(checked.get(id));
+    }
+
+    /** The checked chunks that have no combination yet, oldest first. It is a live view. */
+    Collection<ChunkState> unheld() {
+        return unheld.values();
+    }
+
+    void hold(ChunkState state) {
+        state.hold();
+        unheld.remove(state.id);
+    }
+
+    void open(ChunkState state, long[] cents) {
+        state.shared = null;
+        amounts.put(state.id, cents);
+    }
+
+    /** Every amount, once the cut is known and all of it is open. */
+    Optional<Opened> opened() {
+        return foundAll && amounts.size() == found ? Optional.of(Opened.of(amounts)) : Optional.empty();
+    }
+
+    /** The chunks of a lane that have become whole since this was last asked. */
+    private List<ChunkId> newlyWhole(Optional<LaneId> lane, int length, boolean ended) {
+        List<ChunkId> whole = new ArrayList<>();
+        ChunkId id = next.computeIfAbsent(lane, ChunkId::first);
+        for (; ended ? id.start() < length : id.end() <= length; id = id.next()) {
+            whole.add(id);
+        }
+        next.put(lane, id);
+        return whole;
+    }
+
+    private void check(ChunkId id, Supplier<Chunk> check, Consumer<ChunkState> onChecked) {
+        found++;
+        jobs.add(
+                Step.CHECK,
+                self.validator(),
+                id,
+                () -> Jobs.job(check, chunk -> {
+                    ChunkState state = new ChunkState(
+                            id, chunk, turns.ahead(id), self.host().monotonicNs());
+                    checked.put(id, state);
+                    unheld.put(id, state);
+                    onChecked.accept(state);
+                }));
+    }
+
+    private static List<CheckedBatch> overlapping(List<CheckedBatch> firm, ChunkId id) {
+        return firm.stream()
+                .filter(checked -> checked.batch().header().end() > id.start()
+                        && checked.batch().header().first() < id.end())
+                .toList();
+    }
+}

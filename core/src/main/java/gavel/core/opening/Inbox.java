@@ -1,0 +1,46 @@
+package gavel.core.opening;
+
+import gavel.core.message.OpeningMessage.OfChunk;
+import gavel.protocol.opening.ChunkId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/**
+ * Messages that wait for their chunk to be checked, for the rules to allow an answer, or for a worker. It keeps each
+ * sender's latest of each kind for each chunk. Whatever it drops is asked for again.
+ */
+final class Inbox {
+    /** More than one opener's part of a day of 1.5 million bids, and at most 12 MB. */
+    private static final int MAX_PER_SENDER = 384;
+
+    private record Key(ChunkId chunk, Class<?> kind) {}
+
+    private final List<SequencedMap<Key, OfChunk>> bySender;
+
+    Inbox(int validators) {
+        bySender = Stream.<SequencedMap<Key, OfChunk>>generate(LinkedHashMap::new)
+                .limit(validators)
+                .toList();
+    }
+
+    void put(int sender, OfChunk message) {
+        SequencedMap<Key, OfChunk> messages = bySender.get(sender - 1);
+        messages.putLast(new Key(message.chunk(), message.getClass()), message);
+        if (messages.size() > MAX_PER_SENDER) {
+            messages.pollFirstEntry();
+        }
+    }
+
+    <T extends OfChunk> Optional<T> peek(int sender, ChunkId chunk, Class<T> kind) {
+        return Optional.ofNullable(bySender.get(sender - 1).get(new Key(chunk, kind)))
+                .map(kind::cast);
+    }
+
+    <T extends OfChunk> Optional<T> take(int sender, ChunkId chunk, Class<T> kind) {
+        return Optional.ofNullable(bySender.get(sender - 1).remove(new Key(chunk, kind)))
+                .map(kind::cast);
+    }
+}

@@ -1,0 +1,102 @@
+package gavel.core.opening;
+
+import gavel.core.Host;
+import gavel.protocol.opening.ChunkId;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The arithmetic that is waiting for a worker. A job is prepared only when a worker is nearly free, so a validator that
+ * has fallen behind skips what the others have finished without it. Each step and sender has a line of its own, with at
+ * most one job for each chunk, and the lines take turns, so nobody can crowd out another.
+ */
+final class Jobs {
+    enum Step {
+        CHECK,
+        SHARE,
+        COMBINE,
+        FOLD,
+        JUDGE,
+        ACCEPT
+    }
+
+    /** {@code work} runs on a worker, and {@code then} on the core thread. */
+    record Job<T>(Supplier<T> work, Consumer<T> then) {}
+
+    /** Looks at the state as it now is, and gives the job if it is still needed. It must not add jobs. */
+    @FunctionalInterface
+    interface Plan {
+        Optional<Job<?>> prepare();
+    }
+
+    private record Line(Step step, int sender) {}
+
+    private record Key(Line line, ChunkId chunk) {}
+
+    private final Host host;
+    private final Supplier<Host.Priority> priority;
+    private final SequencedMap<Line, SequencedMap<ChunkId, Plan>> waiting = new LinkedHashMap<>();
+    private final Set<Key> running = new HashSet<>();
+    private boolean stopped;
+
+    Jobs(Host host, Supplier<Host.Priority> priority) {
+        this.host = host;
+        this.priority = priority;
+    }
+
+    static <T> Optional<Job<?>> job(Supplier<T> work, Consumer<T> then) {
+        return Optional.of(new Job<>(work, then));
+    }
+
+    /** Does nothing if the same job is running, so a job's {@code then} must look for anything that came meanwhile. */
+    void add(Step step, int sender, ChunkId chunk, Plan plan) {
+        if (!stopped && !isRunning(step, sender, chunk)) {
+            waiting.computeIfAbsent(new Line(step, sender), _ -> new LinkedHashMap<>())
+                    .put(chunk, plan);
+            startMore();
+        }
+    }
+
+    boolean isRunning(Step step, int sender, ChunkId chunk) {
+        return running.contains(new Key(new Line(step, sender), chunk));
+    }
+
+    /** Whether a new job would have to wait. */
+    boolean busy() {
+        // Twice the workers, so that none stands idle while the core thread hands out the next job.
+        return running.size() >= 2 * host.workers();
+    }
+
+    void stop() {
+        stopped = true;
+        waiting.clear();
+    }
+
+    private void startMore() {
+        while (!busy() && !waiting.isEmpty()) {
+            Map.Entry<Line, SequencedMap<ChunkId, Plan>> line = waiting.pollFirstEntry();
+            Map.Entry<ChunkId, Plan> next = line.getValue().pollFirstEntry();
+            if (!line.getValue().isEmpty()) {
+                waiting.putLast(line.getKey(), line.getValue());
+            }
+            next.getValue().prepare().ifPresent(job -> start(new Key(line.getKey(), next.getKey()), job));
+        }
+    }
+
+    private <T> void start(Key key, Job<T> job) {
+        running.add(key);
+        host.work(priority.get(), job.work(), result -> {
+            running.remove(key);
+            if (!stopped) {
+                job.then().accept(result);
+                startMore();
+            }
+        });
+    }
+}

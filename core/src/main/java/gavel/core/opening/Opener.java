@@ -1,0 +1,72 @@
+package gavel.core.opening;
+
+import gavel.protocol.opening.ChunkId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Decides which chunks this validator opens: those whose first turn it has, and those that others have left. */
+final class Opener {
+    /** Each attempt holds every validator's shares of its chunk: 0.7 MB with 21 validators. */
+    private static final int MAX_ATTEMPTS = 16;
+
+    private static final int MAX_TAKEN_OVER = 8;
+    /** When this validator is behind, the others most likely are too, and taking their chunks only adds work. */
+    private static final int BUSY_PATIENCE = 8;
+
+    private final Parts parts;
+    private final Consumer<ChunkState> review;
+    private final Map<ChunkId, Attempt> attempts = new LinkedHashMap<>();
+    private final long[] suspectUntilNs;
+
+    Opener(Parts parts, Consumer<ChunkState> review) {
+        this.parts = parts;
+        this.review = review;
+        this.suspectUntilNs = new long[parts.self().cluster().size() + 1];
+        Arrays.fill(suspectUntilNs, Long.MIN_VALUE);
+    }
+
+    Optional<Attempt> attempt(ChunkId chunk) {
+        return Optional.ofNullable(attempts.get(chunk));
+    }
+
+    /** Ends the attempts that are no longer needed, and starts those that are due. */
+    void advance() {
+        attempts.values().removeIf(attempt -> attempt.state.held);
+        if (attempts.size() >= MAX_ATTEMPTS
+                || !parts.self().active()
+                || !parts.gate().isSharing()) {
+            return;
+        }
+        long able = parts.turns().able();
+        long nowNs = parts.nowNs();
+        List<ChunkState> due = new ArrayList<>();
+        for (ChunkState state : parts.chunks().unheld()) {
+            if (nowNs >= dueNs(state, Turns.place(state, able))
+                    && !state.accepting
+                    && !attempts.containsKey(state.id)) {
+                due.add(state);
+            }
+        }
+        due.sort(Comparator.comparingInt(state -> Turns.place(state, able)));
+        for (ChunkState state : due) {
+            if (attempts.size() < (Turns.place(state, able) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
+                attempts.put(state.id, new Attempt(parts, state, suspectUntilNs, review));
+            }
+        }
+    }
+
+    void tick() {
+        List.copyOf(attempts.values()).forEach(Attempt::tick);
+    }
+
+    private long dueNs(ChunkState state, int place) {
+        long patienceNs = parts.turns().patienceNs() * (parts.jobs().busy() ? BUSY_PATIENCE : 1);
+        return Math.max(parts.turns().readyNs(state) + place * patienceNs, state.attendedNs + patienceNs);
+    }
+}

@@ -1,0 +1,86 @@
+package gavel.core.opening;
+
+import gavel.core.message.OpeningMessage.Ask;
+import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Propose;
+import gavel.core.message.OpeningMessage.Shared;
+import gavel.core.opening.ChunkState.Offer;
+import gavel.core.opening.Gate.Confirmation;
+import gavel.core.opening.Gate.Permit;
+import gavel.core.opening.Jobs.Job;
+import gavel.core.opening.Jobs.Step;
+import gavel.crypto.tdh2.Elements;
+import gavel.protocol.opening.Chunk;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Answers openers: with this validator's shares of a chunk, and then with its proved share of their proposal. */
+final class Sharer {
+    private final Parts parts;
+    private final Inbox inbox;
+    private final Consumer<ChunkState> review;
+
+    /** {@code review} looks again at everything that is waiting for a chunk. */
+    Sharer(Parts parts, Consumer<ChunkState> review) {
+        this.parts = parts;
+        this.inbox = parts.inbox();
+        this.review = review;
+    }
+
+    /** Does what is now possible about an opener's messages for a chunk that has no combination here. */
+    void review(ChunkState state, int opener) {
+        if (inbox.peek(opener, state.id, Ask.class).isPresent()) {
+            state.attend(opener, Ask.class, parts.nowNs());
+            if (state.shared != null) {
+                inbox.take(opener, state.id, Ask.class);
+                parts.self().send(opener, state.shared);
+            } else {
+                parts.jobs().add(Step.SHARE, parts.self().validator(), state.id, () -> share(state));
+            }
+        }
+        inbox.peek(opener, state.id, Propose.class).ifPresent(propose -> {
+            state.attend(opener, Propose.class, parts.nowNs());
+            Offer offer = state.offers.get(opener);
+            if (offer != null && offer.elements().equals(propose.elements())) {
+                inbox.take(opener, state.id, Propose.class);
+                parts.self().send(opener, offer.confirm());
+            } else {
+                parts.jobs().add(Step.FOLD, opener, state.id, () -> confirm(state, opener));
+            }
+        });
+    }
+
+    private Optional<Job<?>> share(ChunkState state) {
+        return parts.gate()
+                .permit()
+                .filter(_ -> !state.held && state.shared == null)
+                .flatMap(permit -> Jobs.job(() -> permit.shares(state.chunk), shares -> {
+                    state.shared = new Shared(parts.auction(), state.id, shares);
+                    review.accept(state);
+                }));
+    }
+
+    private Optional<Job<?>> confirm(ChunkState state, int opener) {
+        Optional<Permit> permit = parts.gate().permit();
+        if (permit.isEmpty() || state.held) {
+            return Optional.empty();
+        }
+        Chunk chunk = state.chunk;
+        return inbox.take(opener, state.id, Propose.class)
+                .map(Propose::elements)
+                .flatMap(elements -> Jobs.job(() -> permit.get().confirm(chunk, elements), confirmation -> {
+                    confirmation.ifPresentOrElse(
+                            made -> answer(state, opener, elements, made),
+                            () -> parts.turns().caught(opener));
+                    review.accept(state);
+                }));
+    }
+
+    private void answer(ChunkState state, int opener, Elements elements, Confirmation made) {
+        if (!state.held) {
+            Confirm confirm = new Confirm(parts.auction(), state.id, elements.digest(), made.proof());
+            state.offers.put(opener, new Offer(elements, made.fold(), confirm));
+            parts.self().send(opener, confirm);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package gavel.core.opening;
+
+import gavel.core.Self;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.opening.ChunkId;
+import gavel.wire.Domain;
+import java.time.Duration;
+
+/**
+ * Whose turn it is to open a chunk. Each chunk has its own order of validators, so the chunks of one that fails spread
+ * over all the rest. This decides only who does the work: two openers of one chunk waste time and nothing else.
+ */
+final class Turns {
+    private static final Domain ORDER = new Domain("opener-order");
+    private static final long PATIENCE_NS = Duration.ofMillis(250).toNanos();
+    private static final long EARLY_PATIENCE_NS = Duration.ofSeconds(2).toNanos();
+
+    private final Self self;
+    private final Auction auction;
+    private long liars;
+    private long sinceNs;
+
+    Turns(Self self, Auction auction) {
+        this.self = self;
+        this.auction = auction;
+        restart();
+    }
+
+    /** A bit for each validator that comes before this one. First turns go round evenly, and the rest are by hash. */
+    long ahead(ChunkId id) {
+        int size = self.cluster().size();
+        int first = Math.floorMod(id.lane().map(LaneId::owner).orElse(0) + id.index(), size) + 1;
+        if (first == self.validator()) {
+            return 0;
+        }
+        long own = ORDER.hash(id, self.validator()).w0();
+        long ahead = 1L << first;
+        for (int other = 1; other <= size; other++) {
+            ahead |= ORDER.hash(id, other).w0() < own ? 1L << other : 0;
+        }
+        return ahead;
+    }
+
+    /** A bit for each validator that can be expected to take its turn. */
+    long able() {
+        long able = 0;
+        for (int validator = 1; validator <= self.cluster().size(); validator++) {
+            able |= self.liveness().voting(validator) ? 1L << validator : 0;
+        }
+        return able & ~liars;
+    }
+
+    /** How many able validators come before this one. */
+    static int place(ChunkState state, long able) {
+        return Long.bitCount(state.ahead & able);
+    }
+
+    /** Records that a validator sent something that no honest one could. */
+    void caught(int liar) {
+        liars |= 1L << liar;
+    }
+
+    boolean isLiar(int validator) {
+        return (liars & 1L << validator) != 0;
+    }
+
+    /** Whether someone is waiting for the result, as opposed to working ahead of the close. */
+    boolean hurried() {
+        return auction.cut(self.shard()).isPresent();
+    }
+
+    /** How long one validator is given for one step. */
+    long patienceNs() {
+        return hurried() ? PATIENCE_NS : EARLY_PATIENCE_NS;
+    }
+
+    /** Starts every chunk's clock again, because what can be done has changed. */
+    void restart() {
+        sinceNs = self.host().monotonicNs();
+    }
+
+    /** Since when the chunk could have been worked on. */
+    long readyNs(ChunkState state) {
+        return Math.max(sinceNs, state.checkedNs);
+    }
+}
