@@ -1,0 +1,108 @@
+package gavel.client;
+
+import gavel.client.net.Call;
+import gavel.client.net.Links;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends entries to one auction and shard until each has a verified receipt, or cannot get one. Thread-safe. */
+public final class Bidding {
+    /** Small enough that a burst spreads over many validators and leaves room in their batches for others. */
+    private static final int REQUEST_ENTRIES = 256;
+
+    private final Client client;
+    private final Digest auction;
+    private final long closeNs;
+    private final int shard;
+    private final String url;
+
+    /** What was sent since the loop last ran, and so no more than the caller already holds in memory. */
+    private List<Parcel> queued = new ArrayList<>();
+
+    Bidding(Client client, Digest auction, long closeNs, int shard) {
+        this.client = client;
+        this.auction = auction;
+        this.closeNs = closeNs;
+        this.shard = shard;
+        this.url = Urls.entries(auction);
+    }
+
+    /** Seals on this machine. Store what it makes before sending it, and after a crash send the same bytes. */
+    public Sealer sealer() {
+        return new Sealer(cluster(), auction);
+    }
+
+    /**
+     * Returns a fate for each entry, in order. None fails, and each completes within a few seconds of the close.
+     * Sending the same bytes again is harmless, and gives a receipt again.
+     */
+    public List<CompletableFuture<Fate>> send(Entries entries) {
+        List<Parcel> parcels = new ArrayList<>(entries.count());
+        List<CompletableFuture<Fate>> fates = new ArrayList<>(entries.count());
+        for (int i = 0; i < entries.count(); i++) {
+            parcels.add(new Parcel(entries, i));
+            fates.add(parcels.getLast().fate());
+        }
+        boolean first;
+        synchronized (this) {
+            first = queued.isEmpty();
+            queued.addAll(parcels);
+        }
+        if (first) {
+            links().loop().execute(this::flush);
+        }
+        return fates;
+    }
+
+    /** One request to one validator, with no retry. The answers are that validator's word, unverified. */
+    public CompletableFuture<Answers> post(int validator, Entries entries) {
+        return client.call(validator, shard, call(entries.bytes())).thenApply(reply -> reply.as(Answers.class));
+    }
+
+    Cluster cluster() {
+        return client.cluster();
+    }
+
+    Certificates certificates() {
+        return client.certificates();
+    }
+
+    Links links() {
+        return client.links(shard);
+    }
+
+    Digest auction() {
+        return auction;
+    }
+
+    int shard() {
+        return shard;
+    }
+
+    Call call(byte[] entries) {
+        return Call.post(url, entries);
+    }
+
+    /** By this machine's clock, which may be wrong: it times hedges, and alone never stops a bid. */
+    long untilCloseNs() {
+        return closeNs - Times.nowNs();
+    }
+
+    private void flush() {
+        List<Parcel> parcels;
+        synchronized (this) {
+            parcels = queued;
+            queued = new ArrayList<>(1);
+        }
+        for (int from = 0; from < parcels.size(); from += REQUEST_ENTRIES) {
+            new Delivery(this, parcels.subList(from, Math.min(parcels.size(), from + REQUEST_ENTRIES))).attempt();
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package gavel.client;
+
+import gavel.client.net.Call;
+import gavel.client.net.Links;
+import gavel.client.net.Loop;
+import gavel.client.net.Reply;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * One party's own connections to the cluster. It is thread-safe and no method blocks. Futures complete on the library's
+ * threads, so never block in a callback. Cancelling a future ends the retries behind it.
+ */
+public final class Client implements AutoCloseable {
+    private final Network network;
+    private final Loop loop;
+    private final List<Links> links;
+
+    Client(Network network, Loop loop, int connections) {
+        this.network = network;
+        this.loop = loop;
+        this.links = IntStream.range(0, network.cluster().shards())
+                .mapToObj(shard -> new Links(network.dialer(), loop, network.reputation(shard), shard, connections))
+                .toList();
+    }
+
+    public Cluster cluster() {
+        return network.cluster();
+    }
+
+    /**
+     * Opens the standing connections to a shard, and keeps them open, so that no bid waits for a handshake. It is
+     * optional, and completes once each was tried.
+     */
+    public CompletableFuture<Void> connect(int shard) {
+        CompletableFuture<Void> tried = new CompletableFuture<>();
+        loop.execute(() -> links(shard).keepOpen().onComplete(_ -> tried.complete(null)));
+        return tried;
+    }
+
+    /**
+     * The way to bid in one auction for the accounts of one shard ({@link Cluster#shardOf}). Keep it: it puts entries
+     * that are sent together into one request.
+     */
+    public Bidding bidding(Digest auction, long closeNs, int shard) {
+        return new Bidding(this, auction, closeNs, shard);
+    }
+
+    public Reader reader() {
+        return new Reader(this);
+    }
+
+    /** The exchange's orders, signed with its key. */
+    public Exchange exchange(SigningKey key) {
+        return new Exchange(this, key);
+    }
+
+    @Override
+    public void close() {
+        loop.execute(() -> links.forEach(Links::close));
+    }
+
+    /** One request to one process, with no retry. */
+    CompletableFuture<Reply> call(int validator, int shard, Call call) {
+        if (!cluster().has(validator)) {
+            throw new IllegalArgumentException(
+                    "validators are numbered 1 to " + cluster().size() + ", not " + validator);
+        }
+        Links links = links(shard);
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        loop.execute(() -> links.to(validator)
+                .call(call)
+                .onSuccess(reply::complete)
+                .onFailure(cause -> reply.completeExceptionally(new ClusterException(
+                        false, "validator " + validator + " did not answer: " + cause.getMessage()))));
+        return reply;
+    }
+
+    Links links(int shard) {
+        return links.get(shard);
+    }
+
+    Certificates certificates() {
+        return network.certificates();
+    }
+}

@@ -1,0 +1,290 @@
+package gavel.client;
+
+import gavel.client.net.Link;
+import gavel.client.net.Links;
+import gavel.client.net.Loop;
+import gavel.client.net.Reply;
+import gavel.client.net.Reputation;
+import gavel.client.net.ValidatorSet;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Receipt;
+import gavel.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Carries one request's entries from validator to validator, always the same bytes, until each has a fate. It goes
+ * elsewhere at once after a failure or a refusal, and hedges after a wait. All of it runs on the client's loop.
+ */
+final class Delivery {
+    private static final long MS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** A receipt can follow the close, and this machine's clock may be a little fast. */
+    private static final long GRACE_NS = 3_000 * MS;
+
+    private static final long BOLDEST_NS = 40 * MS;
+    private static final long SHORTEST_PAUSE_NS = 20 * MS;
+    private static final long LONGEST_PAUSE_NS = 500 * MS;
+
+    /** After this many times the usual patience, a hedge needs no credit: no validator can sit on a bid. */
+    private static final int LIMIT_OF_PATIENCE = 3;
+
+    /** The close needs only one other witness than a refuser and this machine's clock. */
+    private static final int WITNESSES_OF_CLOSE = 2;
+
+    private record Attempt(int validator, long sentNs, List<Parcel> parcels) {}
+
+    private final Bidding bidding;
+    private final Links links;
+    private final Reputation reputation;
+    private final long giveUpNs;
+    private final List<Attempt> flying = new ArrayList<>(2);
+    private List<Parcel> open;
+
+    /** Those that have answered with no receipt, in this round of all validators. */
+    private ValidatorSet tried = ValidatorSet.NONE;
+
+    private ValidatorSet busy = ValidatorSet.NONE;
+    private Loop.Timer timer = Loop.Timer.NONE;
+    private int hedges;
+    private int pauses;
+
+    /** Whether some validator may have put the entries in a batch without saying so. */
+    private boolean maybeTaken;
+
+    Delivery(Bidding bidding, List<Parcel> parcels) {
+        this.bidding = bidding;
+        this.links = bidding.links();
+        this.reputation = links.reputation();
+        this.open = parcels;
+        this.giveUpNs = System.nanoTime() + Math.max(0, bidding.untilCloseNs()) + GRACE_NS;
+    }
+
+    void attempt() {
+        if (isOver()) {
+            return;
+        }
+        ValidatorSet avoid = tried;
+        for (Attempt attempt : flying) {
+            avoid = avoid.with(attempt.validator());
+        }
+        Optional<Link> chosen = links.chooseAny(avoid);
+        if (chosen.isEmpty()) {
+            tried = ValidatorSet.NONE;
+            pause(0);
+            return;
+        }
+        Link link = chosen.get();
+        boolean wasOpen = link.isOpen();
+        Attempt attempt = new Attempt(link.validator(), System.nanoTime(), open);
+        flying.add(attempt);
+        long patienceNs = reputation.patienceNs() << (Math.min(hedges / 2, 4) + (wasOpen ? 0 : 1));
+        schedule(bolder(patienceNs), () -> onLate(attempt, patienceNs));
+        link.call(bidding.call(Parcel.bytes(open)))
+                .onSuccess(reply -> onReply(attempt, reply))
+                .onFailure(_ -> {
+                    maybeTaken |= link.isOpen();
+                    onUseless(attempt);
+                });
+    }
+
+    /** Near the close, leaves time for two more tries. */
+    private long bolder(long waitNs) {
+        long leftNs = bidding.untilCloseNs();
+        return leftNs > BOLDEST_NS ? Math.min(waitNs, Math.max(BOLDEST_NS, leftNs / 3)) : waitNs;
+    }
+
+    private void onLate(Attempt attempt, long patienceNs) {
+        if (isOver()) {
+            return;
+        }
+        boolean beforeClose = bidding.untilCloseNs() > 0;
+        if (reputation.judgeSilence(attempt.validator(), attempt.sentNs())
+                || System.nanoTime() - attempt.sentNs() >= LIMIT_OF_PATIENCE * patienceNs
+                || (beforeClose && reputation.affordHedge(open.size()))) {
+            hedges++;
+            attempt();
+        } else {
+            schedule(bolder(patienceNs / 4), () -> onLate(attempt, patienceNs));
+        }
+    }
+
+    private void onReply(Attempt attempt, Reply reply) {
+        Answers answers;
+        try {
+            answers = reply.as(Answers.class);
+        } catch (MalformedException e) {
+            onUseless(attempt);
+            return;
+        }
+        int count = attempt.parcels().size();
+        if (answers.answers().size() != count || answers.certificates().size() > count) {
+            onUseless(attempt);
+            return;
+        }
+        CompletableFuture<Boolean> certified = CompletableFuture.completedFuture(true);
+        for (CertifiedHeader certificate : answers.certificates()) {
+            certified = certified.thenCombine(bidding.certificates().verify(certificate), Boolean::logicalAnd);
+        }
+        if (certified.isDone()) {
+            onAnswers(attempt, answers, certified.join());
+        } else {
+            var _ = certified.thenAcceptAsync(valid -> onAnswers(attempt, answers, valid), links.loop());
+        }
+    }
+
+    private void onAnswers(Attempt attempt, Answers answers, boolean certified) {
+        if (!certified) {
+            onUseless(attempt);
+            return;
+        }
+        int validator = attempt.validator();
+        int receipts = 0;
+        int retryAfterMs = -1;
+        List<Parcel> suspects = new ArrayList<>(0);
+        for (int i = 0; i < attempt.parcels().size(); i++) {
+            Parcel parcel = attempt.parcels().get(i);
+            switch (answers.answers().get(i)) {
+                case Answers.Acknowledged answer -> receipts += accept(validator, parcel, answers.receipt(answer));
+                case Answers.Pending _ -> maybeTaken = true;
+                case Answers.Refused(Reason reason, int hintMs)
+                when reason == Reason.BUSY -> retryAfterMs = Math.max(0, hintMs);
+                case Answers.Refused(Reason reason, int _)
+                when reason.isAboutValidator() -> {
+                    maybeTaken |= reason == Reason.NO_QUORUM;
+                    reputation.shun(validator);
+                }
+                case Answers.Refused(Reason reason, int _) -> {
+                    parcel.refusedBy(validator, reason);
+                    if (Flaws.canCheck(reason)) {
+                        suspects.add(parcel);
+                    }
+                }
+            }
+        }
+        if (receipts > 0) {
+            reputation.served(validator, attempt.sentNs(), receipts);
+        }
+        if (retryAfterMs >= 0) {
+            onBusy(attempt, retryAfterMs);
+        } else if (suspects.isEmpty()) {
+            moveOn(attempt);
+        } else {
+            examine(attempt, suspects);
+        }
+    }
+
+    /** Returns 1 if the receipt is for the parcel's very bytes, and otherwise 0. */
+    private int accept(int validator, Parcel parcel, Receipt receipt) {
+        if (!receipt.names(bidding.auction(), bidding.shard(), parcel.leaf())) {
+            reputation.shun(validator);
+            return 0;
+        }
+        parcel.fate().complete(new Fate.Acknowledged(receipt));
+        return 1;
+    }
+
+    private void examine(Attempt attempt, List<Parcel> suspects) {
+        Entries entries = new Entries(Parcel.bytes(suspects));
+        var _ = CompletableFuture.supplyAsync(
+                        () -> Flaws.of(bidding.cluster(), bidding.auction(), bidding.shard(), entries))
+                .thenAcceptAsync(
+                        flaws -> {
+                            for (int i = 0; i < suspects.size(); i++) {
+                                Parcel parcel = suspects.get(i);
+                                flaws.get(i)
+                                        .ifPresentOrElse(
+                                                flaw -> parcel.fate().complete(new Fate.Refused(flaw)),
+                                                () -> reputation.shun(attempt.validator()));
+                            }
+                            moveOn(attempt);
+                        },
+                        links.loop());
+    }
+
+    /** One busy validator sends a client elsewhere at once. If more are, running round them would only add load. */
+    private void onBusy(Attempt attempt, int retryAfterMs) {
+        flying.remove(attempt);
+        boolean first = busy.size() == 0;
+        if (busy.has(attempt.validator())) {
+            tried = tried.with(attempt.validator());
+        }
+        busy = busy.with(attempt.validator());
+        if (first) {
+            tried = tried.with(attempt.validator());
+            attempt();
+        } else if (!isOver()) {
+            pause(retryAfterMs * MS);
+        }
+    }
+
+    private void onUseless(Attempt attempt) {
+        reputation.shun(attempt.validator());
+        moveOn(attempt);
+    }
+
+    private void moveOn(Attempt attempt) {
+        boolean newest = attempt.equals(flying.getLast());
+        flying.remove(attempt);
+        tried = tried.with(attempt.validator());
+        if (isOver() || !newest) {
+            return;
+        }
+        if (reputation.shunned().size() > bidding.cluster().quorum() && tried.size() >= WITNESSES_OF_CLOSE) {
+            pause(0);
+        } else {
+            attempt();
+        }
+    }
+
+    private void pause(long hintNs) {
+        long longestNs = Math.min(LONGEST_PAUSE_NS, Math.max(hintNs, SHORTEST_PAUSE_NS << Math.min(pauses++, 5)));
+        schedule(bolder(ThreadLocalRandom.current().nextLong(longestNs / 2, longestNs)), this::attempt);
+    }
+
+    private void schedule(long delayNs, Runnable action) {
+        timer.cancel();
+        timer = links.loop().after(Math.min(delayNs, giveUpNs - System.nanoTime()), action);
+    }
+
+    /** Gives a fate to each entry that needs no more tries, and says whether that was all of them. */
+    private boolean isOver() {
+        boolean outOfTime = System.nanoTime() - giveUpNs >= 0 || links.isClosed();
+        List<Parcel> left = new ArrayList<>(open.size());
+        for (Parcel parcel : open) {
+            if (!parcel.fate().isDone()) {
+                verdict(parcel, outOfTime).ifPresentOrElse(parcel.fate()::complete, () -> left.add(parcel));
+            }
+        }
+        open = left;
+        if (left.isEmpty()) {
+            timer.cancel();
+            flying.forEach(attempt -> reputation.judgeSilence(attempt.validator(), attempt.sentNs()));
+        }
+        return left.isEmpty();
+    }
+
+    private Optional<Fate> verdict(Parcel parcel, boolean outOfTime) {
+        Optional<Reason> reason = parcel.reason();
+        if (reason.isPresent()) {
+            boolean closed = reason.get() == Reason.CLOSED;
+            int needed = closed && bidding.untilCloseNs() <= 0
+                    ? Math.min(WITNESSES_OF_CLOSE, bidding.cluster().overlap())
+                    : bidding.cluster().overlap();
+            if (parcel.refusals() >= needed && !(closed && (maybeTaken || !flying.isEmpty()))) {
+                return Optional.of(new Fate.Refused(reason.get()));
+            }
+            if (parcel.refusals() >= Math.max(needed, bidding.cluster().overlap()) && flying.isEmpty()) {
+                return Optional.of(new Fate.Unknown());
+            }
+        }
+        return outOfTime ? Optional.of(new Fate.Unknown()) : Optional.empty();
+    }
+}

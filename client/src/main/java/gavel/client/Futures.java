@@ -1,0 +1,40 @@
+package gavel.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** What {@link CompletableFuture} lacks. */
+public final class Futures {
+    private Futures() {}
+
+    /** Every result, in order, once there are all. */
+    public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+        CompletableFuture<List<T>> all = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+        var _ = all.whenComplete((_, _) -> futures.forEach(future -> future.cancel(false)));
+        return all;
+    }
+
+    /** Like {@code thenApply}, but cancelling or timing out the result cancels {@code source} too. */
+    static <T, R> CompletableFuture<R> map(CompletableFuture<T> source, Function<T, R> function) {
+        return then(source, value -> CompletableFuture.completedFuture(function.apply(value)));
+    }
+
+    /** The same for {@code thenCompose}. Both run their function off the event loops. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The nested future is kept, so that it can be cancelled.
+    static <T, R> CompletableFuture<R> then(CompletableFuture<T> source, Function<T, CompletableFuture<R>> next) {
+        CompletableFuture<CompletableFuture<R>> started = source.thenApplyAsync(next);
+        CompletableFuture<R> result = started.thenCompose(Function.identity());
+        var _ = result.whenComplete((_, _) -> {
+            source.cancel(false);
+            var _ = started.thenAccept(second -> second.cancel(false));
+        });
+        return result;
+    }
+
+    static Throwable cause(Throwable error) {
+        return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    }
+}

@@ -1,0 +1,191 @@
+package gavel.client;
+
+import gavel.client.net.Call;
+import gavel.client.net.Links;
+import gavel.client.net.Loop;
+import gavel.client.net.Reply;
+import gavel.protocol.api.Limits;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Puts one question to as few validators as will settle it. An answer that carries its own proof takes one validator.
+ * Any other, a refusal included, takes the same word from 2q - n, which is more than may lie.
+ */
+final class Inquiry<T> {
+    /** How long a long poll stays with one validator, and so the longest that a silent one can delay a reader. */
+    static final Duration POLL = Duration.ofSeconds(4);
+
+    private static final Duration PATIENCE = Duration.ofMillis(600);
+    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+    private static final Duration LONGEST = Duration.ofMillis(Limits.LONGEST_WAIT_MS + 5_000);
+
+    /** Validators that disagree are usually a block of the log apart, and agree a moment later. */
+    private static final int ROUNDS = 5;
+
+    /** What a refusal claims. */
+    private record Refusal(int status, String detail) {}
+
+    private final Links links;
+    private final int overlap;
+    private final Call call;
+    private final Function<Reply, T> read;
+    private final CompletableFuture<List<T>> result = new CompletableFuture<>();
+    private Function<T, ?> claim = _ -> true;
+    private Optional<Predicate<T>> isProof = Optional.empty();
+    private boolean polling;
+    private Round round = new Round(0);
+    private Loop.Timer timer = Loop.Timer.NONE;
+    private String trouble = "none answered in time";
+
+    /** Each validator is asked at most once in a round, and counted only in that round. */
+    private final class Round {
+        final int number;
+        final long startNs = System.nanoTime();
+        final Queue<Integer> unasked = new ArrayDeque<>();
+        final Map<Object, List<T>> answers = new HashMap<>();
+        final Map<Refusal, Integer> refusals = new HashMap<>();
+        int flying;
+        int overdue;
+        int heard;
+
+        Round(int number) {
+            this.number = number;
+        }
+    }
+
+    /** @param read runs off the loop, and throws IllegalArgumentException at a reply that does not verify */
+    Inquiry(Client client, int shard, Call call, Function<Reply, T> read) {
+        this.links = client.links(shard);
+        this.overlap = client.cluster().overlap();
+        this.call = call;
+        this.read = read;
+    }
+
+    /** The first answer that {@code read} passes. */
+    CompletableFuture<T> proven() {
+        return provenOrAgreed(_ -> true);
+    }
+
+    /** The first answer that {@code isProof} passes, or else one that 2q - n validators give. */
+    CompletableFuture<T> provenOrAgreed(Predicate<T> isProof) {
+        this.isProof = Optional.of(isProof);
+        return agreed();
+    }
+
+    /** Allows for long polls, and asks until there is an answer or a refusal, or the future is cancelled. */
+    Inquiry<T> patiently() {
+        polling = true;
+        return this;
+    }
+
+    /** Answers from 2q - n validators whose {@code claim}s are equal. */
+    CompletableFuture<List<T>> agreed(Function<T, ?> claim) {
+        this.claim = claim;
+        links.loop().execute(this::nextRound);
+        return result;
+    }
+
+    CompletableFuture<T> agreed() {
+        return Futures.map(agreed(Function.identity()), List::getFirst);
+    }
+
+    private void nextRound() {
+        round = new Round(round.number + 1);
+        round.unasked.addAll(links.preference());
+        advance();
+    }
+
+    private void advance() {
+        timer.cancel();
+        if (result.isDone()) {
+            return;
+        }
+        int agreeing =
+                round.answers.values().stream().mapToInt(List::size).max().orElse(0);
+        int refusing = round.refusals.values().stream().max(Integer::compare).orElse(0);
+        int wanted =
+                isProof.isPresent() && round.heard <= 1 && agreeing == 0 ? 1 : overlap - Math.max(agreeing, refusing);
+        while (round.flying - round.overdue < wanted && !round.unasked.isEmpty()) {
+            ask(round, round.unasked.remove());
+        }
+        boolean stale = System.nanoTime() - round.startNs > LONGEST.toNanos();
+        boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
+        if (links.isClosed() || (hopeless && !polling && (round.heard < overlap || stale || round.number == ROUNDS))) {
+            result.completeExceptionally(new ClusterException(false, failure()));
+        } else if (hopeless) {
+            timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
+        } else {
+            timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
+                round.overdue = round.flying;
+                advance();
+            });
+        }
+    }
+
+    private void ask(Round asked, int validator) {
+        asked.flying++;
+        var _ = links.to(validator)
+                .call(call)
+                .toCompletionStage()
+                .toCompletableFuture()
+                .thenApplyAsync(reply -> weigh(asked, reply))
+                .exceptionally(error -> () -> trouble =
+                        "validator " + validator + ": " + Futures.cause(error).getMessage())
+                .thenAcceptAsync(
+                        count -> {
+                            count.run();
+                            asked.flying--;
+                            asked.overdue = Math.min(asked.overdue, asked.flying);
+                            if (asked.equals(round)) {
+                                advance();
+                            }
+                        },
+                        links.loop());
+    }
+
+    /** Does the costly part here, and returns what the loop must then do. */
+    private Runnable weigh(Round asked, Reply reply) {
+        if (reply.blamesRequest()) {
+            Refusal refusal = new Refusal(reply.status(), reply.problem());
+            return () -> {
+                asked.heard++;
+                trouble = refusal.detail();
+                if (asked.refusals.merge(refusal, 1, Integer::sum) == overlap) {
+                    result.completeExceptionally(new ClusterException(true, refusal.detail()));
+                }
+            };
+        }
+        T answer = read.apply(reply);
+        if (isProof.filter(proof -> proof.test(answer)).isPresent()) {
+            return () -> result.complete(List.of(answer));
+        }
+        Object claimed = claim.apply(answer);
+        return () -> {
+            asked.heard++;
+            List<T> alike = asked.answers.computeIfAbsent(claimed, _ -> new ArrayList<>());
+            alike.add(answer);
+            if (alike.size() == overlap) {
+                result.complete(List.copyOf(alike));
+            }
+        };
+    }
+
+    private String failure() {
+        if (isProof.isPresent() && round.answers.isEmpty()) {
+            return "no validator gave an answer that verifies (" + trouble + ")";
+        }
+        return round.heard < overlap
+                ? "%d validators must answer, and %d did (%s)".formatted(overlap, round.heard, trouble)
+                : "no %d validators gave the same answer".formatted(overlap);
+    }
+}

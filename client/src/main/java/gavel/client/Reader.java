@@ -1,0 +1,212 @@
+package gavel.client;
+
+import gavel.client.net.Call;
+import gavel.client.net.Reply;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.Names;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Balance;
+import gavel.protocol.api.Pass;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Status;
+import gavel.protocol.api.Urls;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Summary;
+import gavel.wire.Digest;
+import gavel.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Reads from the cluster, trusting no single validator. What has a proof is verified against the cluster file, and the
+ * rest is the word of 2q - n validators. A future fails with a {@link ClusterException}.
+ */
+public final class Reader {
+    private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
+    private static final int RETRY_MS = 100;
+
+    private final Client client;
+    private final Cluster cluster;
+
+    Reader(Client client) {
+        this.client = client;
+        this.cluster = client.cluster();
+    }
+
+    /** One process's own word, unverified. */
+    public CompletableFuture<Status> status(int validator, int shard) {
+        return client.call(validator, shard, Call.get(Urls.STATUS)).thenApply(reply -> reply.as(Status.class));
+    }
+
+    /** Every auction, oldest first. */
+    public CompletableFuture<List<AuctionInfo>> auctions() {
+        return Paging.list(
+                from -> ask(0, Call.get(Urls.AUCTIONS + "?from=" + from), Replies.Auctions.class)
+                        .agreed(),
+                Replies.Auctions::auctions,
+                Replies.Auctions::next);
+    }
+
+    /** The auction with this id, or else the latest with this name. */
+    public CompletableFuture<AuctionInfo> auction(String nameOrId) {
+        return ask(0, Call.get(Urls.auction(Names.check("auction", nameOrId))), AuctionInfo.class)
+                .agreed();
+    }
+
+    /** Waits until the auction is settled or cancelled. */
+    public CompletableFuture<AuctionInfo> end(Digest auction) {
+        return inquire(0, Call.get(Urls.auction(auction) + WAIT), reply -> {
+                    AuctionInfo info = reply.as(AuctionInfo.class);
+                    return verified(info, info.hasEnded());
+                })
+                .patiently()
+                .agreed();
+    }
+
+    public CompletableFuture<Listing> listing(Digest auction) {
+        return inquire(0, Call.get(Urls.listing(auction)), reply -> {
+                    Listing listing = reply.as(Listing.class);
+                    return verified(listing, listing.id(cluster).equals(auction));
+                })
+                .proven();
+    }
+
+    /** Waits for the result, for as long as the lots are sealed. It fails if the auction is cancelled. */
+    public CompletableFuture<CertifiedResult> result(Digest auction) {
+        return inquire(0, Call.get(Urls.result(auction) + WAIT), reply -> result(auction, reply))
+                .patiently()
+                .proven();
+    }
+
+    /** Waits for the result from one validator, also while it is down, until the future is cancelled. */
+    public CompletableFuture<CertifiedResult> resultFrom(int validator, Digest auction) {
+        CompletableFuture<CertifiedResult> result = new CompletableFuture<>();
+        pollResult(validator, auction, result);
+        return result;
+    }
+
+    /** Waits for the result of the lot at this position in the listing. */
+    public CompletableFuture<ProvedLot> lot(Digest auction, int lot) {
+        return inquire(0, Call.get(Urls.lot(auction, lot) + WAIT), reply -> {
+                    ProvedLot proved = reply.as(ProvedLot.class);
+                    return verified(proved, proved.lot() == lot && proved.verify(cluster, auction));
+                })
+                .patiently()
+                .proven();
+    }
+
+    /** One lot's whole revealed set, in rank order. */
+    public CompletableFuture<List<RevealedRow>> rows(ProvedLot lot) {
+        return new Revealed(client, lot.summary()).ofLot(lot);
+    }
+
+    /**
+     * Gives {@code sink} every row of one shard, one run at a time: by lot, and in each lot by rank. Completes after the
+     * last.
+     */
+    public CompletableFuture<Void> rows(CertifiedResult result, int shard, Consumer<List<RevealedRow>> sink) {
+        List<LotResult> lots = result.result().lots();
+        return new Revealed(client, result.result().summary()).rows(shard, 0, lots.size() - 1, lots::get, sink);
+    }
+
+    /** The final word on each slot, Revealed or Excluded, given a verified result's summary. */
+    public CompletableFuture<List<Fate>> fates(Summary trusted, int shard, List<Digest> slots) {
+        return new Revealed(client, trusted).fates(shard, slots);
+    }
+
+    /** An account's balance. {@code key} is the account's or the exchange's. */
+    public CompletableFuture<Balance> balance(String account, SigningKey key) {
+        Call call = signed(Urls.account(Names.check("account", account)), key);
+        return Futures.map(
+                ask(cluster.shardOf(account), call, Balance.class).agreed(balance -> balance.withHeld(Money.ZERO)),
+                Reader::withMiddleHeld);
+    }
+
+    /**
+     * Every account's balance, for the exchange.
+     *
+     * @param after an auction that has ended, and whose end the balances must include
+     */
+    public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after) {
+        String query = after.map(auction -> "&after=" + auction).orElse("");
+        List<CompletableFuture<List<Balance>>> shards = IntStream.range(0, cluster.shards())
+                .mapToObj(shard -> Paging.list(
+                        from -> balances(shard, signed(Urls.ACCOUNTS + "?from=" + from + query, exchange)),
+                        Replies.Balances::balances,
+                        Replies.Balances::next))
+                .toList();
+        return Futures.map(
+                Futures.all(shards), all -> all.stream().flatMap(List::stream).toList());
+    }
+
+    /** Throws unless {@code sound}, so that an inquiry asks another validator. */
+    static <T> T verified(T answer, boolean sound) {
+        if (!sound) {
+            throw new MalformedException("its " + answer.getClass().getSimpleName() + " does not verify");
+        }
+        return answer;
+    }
+
+    private CompletableFuture<Replies.Balances> balances(int shard, Call call) {
+        CompletableFuture<List<Replies.Balances>> agreed = ask(shard, call, Replies.Balances.class)
+                .agreed(page -> new Replies.Balances(
+                        page.balances().stream()
+                                .map(balance -> balance.withHeld(Money.ZERO))
+                                .toList(),
+                        page.next()));
+        return Futures.map(agreed, pages -> {
+            List<Balance> balances = new ArrayList<>();
+            while (balances.size() < pages.getFirst().balances().size()) {
+                balances.add(withMiddleHeld(pages.stream()
+                        .map(page -> page.balances().get(balances.size()))
+                        .toList()));
+            }
+            return new Replies.Balances(balances, pages.getFirst().next());
+        });
+    }
+
+    /** While bids arrive, honest validators differ on what is held. */
+    private static Balance withMiddleHeld(List<Balance> views) {
+        List<Money> held = views.stream().map(Balance::held).sorted().toList();
+        return views.getFirst().withHeld(held.get(held.size() / 2));
+    }
+
+    private void pollResult(int validator, Digest auction, CompletableFuture<CertifiedResult> result) {
+        if (!result.isDone()) {
+            var _ = client.call(validator, 0, Call.get(Urls.result(auction) + WAIT))
+                    .thenAcceptAsync(reply -> result.complete(result(auction, reply)))
+                    .whenCompleteAsync(
+                            (_, _) -> pollResult(validator, auction, result),
+                            CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS));
+        }
+    }
+
+    private CertifiedResult result(Digest auction, Reply reply) {
+        CertifiedResult result = reply.as(CertifiedResult.class);
+        return verified(result, result.auction().equals(auction) && result.verify(cluster));
+    }
+
+    private Call signed(String url, SigningKey key) {
+        return Call.get(url).authorized(Pass.sign(cluster, key, Times.nowNs()).header());
+    }
+
+    private <T> Inquiry<T> ask(int shard, Call call, Class<T> type) {
+        return inquire(shard, call, reply -> reply.as(type));
+    }
+
+    private <T> Inquiry<T> inquire(int shard, Call call, Function<Reply, T> read) {
+        return new Inquiry<>(client, shard, call, read);
+    }
+}

@@ -1,0 +1,137 @@
+package gavel.client;
+
+import gavel.client.net.Call;
+import gavel.client.net.Reply;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Page;
+import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.ProvedRow;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.SlotFate;
+import gavel.protocol.tally.Summary;
+import gavel.wire.Digest;
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Reads the revealed set under a verified summary. The pages themselves prove that none is missing. */
+record Revealed(Client client, Summary trusted) {
+    CompletableFuture<List<RevealedRow>> ofLot(ProvedLot lot) {
+        List<RevealedRow> rows = Collections.synchronizedList(new ArrayList<>());
+        List<CompletableFuture<Void>> shards = IntStream.range(
+                        0, trusted.revealed().size())
+                .mapToObj(shard -> rows(shard, lot.lot(), lot.lot(), _ -> lot.result(), rows::addAll))
+                .toList();
+        return Futures.map(
+                Futures.all(shards),
+                _ -> rows.stream()
+                        .sorted(Comparator.comparing(RevealedRow::rank))
+                        .toList());
+    }
+
+    /** Gives {@code sink} one shard's rows of these lots, a reply at a time. */
+    CompletableFuture<Void> rows(
+            int shard, int firstLot, int lastLot, IntFunction<LotResult> results, Consumer<List<RevealedRow>> sink) {
+        return Paging.each(
+                new Replies.Place(firstLot, 0),
+                from -> pages(shard, from, lastLot),
+                reply -> sink.accept(reply.pages().stream()
+                        .flatMap(page -> page.rows(results.apply(page.page().lot())).stream())
+                        .toList()),
+                Replies.Pages::next);
+    }
+
+    CompletableFuture<List<Fate>> fates(int shard, List<Digest> slots) {
+        if (slots.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        record Run(List<Fate> fates, int end) {}
+        return Paging.list(
+                from -> {
+                    int end = Math.min(slots.size(), from + Limits.SLOTS);
+                    return Futures.map(someFates(shard, slots.subList(from, end)), fates -> new Run(fates, end));
+                },
+                Run::fates,
+                run -> Optional.of(run.end()).filter(end -> end < slots.size()));
+    }
+
+    /** One validator's proofs settle the slots that are in. Only the others need agreement. */
+    private CompletableFuture<List<Fate>> someFates(int shard, List<Digest> slots) {
+        return Futures.then(fatesInquiry(shard, slots).proven(), first -> {
+            List<Digest> doubted = IntStream.range(0, slots.size())
+                    .filter(i -> first.get(i) instanceof Fate.Excluded)
+                    .mapToObj(slots::get)
+                    .toList();
+            if (doubted.isEmpty()) {
+                return CompletableFuture.completedFuture(first);
+            }
+            return Futures.map(
+                    fatesInquiry(shard, doubted)
+                            .agreed(fates -> fates.stream().map(Fate::rank).toList()),
+                    agreed -> {
+                        var confirmed = agreed.getFirst().iterator();
+                        return first.stream()
+                                .map(fate -> fate instanceof Fate.Excluded ? confirmed.next() : fate)
+                                .toList();
+                    });
+        });
+    }
+
+    private Inquiry<List<Fate>> fatesInquiry(int shard, List<Digest> slots) {
+        Call call = Call.post(Urls.fates(trusted.auction()), Wire.concat(slots.toArray()));
+        return new Inquiry<>(client, shard, call, reply -> readFates(slots, reply)).patiently();
+    }
+
+    private List<Fate> readFates(List<Digest> slots, Reply reply) {
+        Replies.Fates said = reply.as(Replies.Fates.class);
+        Reader.verified(said, said.fates().size() == slots.size());
+        List<Fate> fates = new ArrayList<>();
+        for (Digest slot : slots) {
+            fates.add(
+                    switch (said.fates().get(fates.size())) {
+                        case SlotFate.Included(ProvedRow proof) ->
+                            new Fate.Revealed(
+                                    proof.under(trusted, slot)
+                                            .orElseThrow(() -> new MalformedException("its row does not verify")),
+                                    proof);
+                        case SlotFate.Excluded _ -> new Fate.Excluded();
+                        case SlotFate.Unknown _ -> throw new MalformedException("it does not hold the rows yet");
+                    });
+        }
+        return fates;
+    }
+
+    private CompletableFuture<Replies.Pages> pages(int shard, Replies.Place from, int lastLot) {
+        String url = "%s?lot=%d&page=%d&lastLot=%d"
+                .formatted(Urls.rows(trusted.auction()), from.lot(), from.page(), lastLot);
+        return new Inquiry<>(client, shard, Call.get(url), reply -> {
+                    Replies.Pages run = reply.as(Replies.Pages.class);
+                    Optional<Replies.Place> expected = Optional.of(from);
+                    for (ProvedPage proved : run.pages()) {
+                        Page page = proved.page();
+                        Reader.verified(
+                                proved,
+                                page.shard() == shard
+                                        && expected.equals(Optional.of(new Replies.Place(page.lot(), page.number())))
+                                        && proved.isUnder(trusted));
+                        expected = Replies.Place.after(page, lastLot);
+                    }
+                    return Reader.verified(
+                            run, !run.pages().isEmpty() && run.next().equals(expected));
+                })
+                .patiently()
+                .proven();
+    }
+}

@@ -1,0 +1,85 @@
+package gavel.client.net;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.protocol.file.PinnedTrust;
+import io.netty.handler.ssl.OpenSsl;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpConnectOptions;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.TrustOptions;
+import java.util.Set;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Owns the event loops, and opens HTTP/2 connections whose TLS keys are the ones pinned in the cluster file. */
+public final class Dialer implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MS = 5_000;
+
+    /** The default of 64 KiB would cost a large result a round trip for each such part. */
+    private static final int WINDOW_BYTES = 4 << 20;
+
+    private final Roster roster;
+    private final VertxInternal vertx;
+    private final HttpClientAgent agent;
+
+    public Dialer(Cluster cluster, int threads) {
+        this.roster = cluster.roster();
+        this.vertx = (VertxInternal) Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(threads)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
+        this.agent = vertx.createHttpClient(new HttpClientOptions()
+                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setSsl(true)
+                .setUseAlpn(true)
+                .setSslEngineOptions(OpenSsl.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions())
+                .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
+                .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(roster)))
+                .setVerifyHost(false)
+                .setConnectTimeout(CONNECT_TIMEOUT_MS)
+                .setHttp2ConnectionWindowSize(WINDOW_BYTES)
+                .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
+    }
+
+    /** One of the event loops, in turn. */
+    public Loop nextLoop() {
+        return new Loop(vertx.createEventLoopContext());
+    }
+
+    /** Call it on the loop that is to own the connection. */
+    Future<HttpClientConnection> dial(int validator, int shard) {
+        Roster.Endpoint endpoint = roster.member(validator).endpoints().get(shard);
+        return agent.connect(new HttpConnectOptions().setHost(endpoint.host()).setPort(endpoint.apiPort()))
+                .compose(connection -> requireKeyOf(validator, connection));
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    /** The handshake passes any member's key, and one member must not be counted as several. */
+    private Future<HttpClientConnection> requireKeyOf(int validator, HttpClientConnection connection) {
+        try {
+            if (!PinnedTrust.pin(connection.peerCertificates().getFirst().getPublicKey())
+                    .equals(roster.member(validator).tlsPin())) {
+                throw new SSLPeerUnverifiedException("another validator answered at this address");
+            }
+            return Future.succeededFuture(connection);
+        } catch (SSLPeerUnverifiedException e) {
+            return connection.close().transform(_ -> Future.failedFuture(e));
+        }
+    }
+}

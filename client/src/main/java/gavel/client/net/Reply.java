@@ -1,0 +1,42 @@
+package gavel.client.net;
+
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.json.DecodeException;
+import io.vertx.core.json.JsonObject;
+
+/** One validator's HTTP response, unchecked. */
+public record Reply(int status, byte[] body) {
+    private static final int MAX_DETAIL_LENGTH = 300;
+
+    public boolean ok() {
+        return status == 200;
+    }
+
+    /** Whether it says that the request is at fault, so that an honest validator would say so again. */
+    public boolean blamesRequest() {
+        return status >= 400 && status < 500 && status != 429;
+    }
+
+    /** Throws {@link MalformedException} if the validator sent anything else. */
+    public <T> T as(Class<T> type) {
+        if (!ok()) {
+            throw new MalformedException(problem());
+        }
+        return Wire.decode(type, body);
+    }
+
+    /** The detail of an error, cut short and safe to print on a terminal. */
+    public String problem() {
+        try {
+            if (new JsonObject(Buffer.buffer(body)).getValue("detail") instanceof String detail) {
+                return detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH))
+                        .replaceAll("\\p{C}", "?");
+            }
+            return "HTTP status " + status;
+        } catch (DecodeException e) {
+            return "HTTP status " + status;
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package gavel.client.net;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * How the validators of one shard have answered lately: whom to avoid, how long to wait for a receipt, and how many
+ * hedges are affordable. All clients of a process share it. It guides where bids go, and never what is believed.
+ */
+public final class Reputation {
+    private static final long MS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long FIRST_PATIENCE_NS = 250 * MS;
+    private static final long PATIENCE_MARGIN_NS = 20 * MS;
+    private static final long MOST_PATIENCE_NS = 1_000 * MS;
+    private static final long FIRST_PROBE_NS = 500 * MS;
+    private static final long SLOWEST_PROBE_NS = 8_000 * MS;
+    private static final long FORGIVEN_NS = 60_000 * MS;
+    private static final long MEDIAN_AGE_NS = 10 * MS;
+
+    /** Hedges against a validator that may be merely slow add at most one entry for this many sent. */
+    private static final int SENT_PER_HEDGE = 10;
+
+    private static final int MOST_CREDIT = 1024 * SENT_PER_HEDGE;
+
+    private static final class Standing {
+        /** A moving average, or 0 if unknown. */
+        long waitNs;
+
+        long receiptAtNs;
+        long shunnedAtNs;
+        long probeGapNs;
+        long probeAtNs;
+    }
+
+    private final LongSupplier clockNs;
+    private final int expendable;
+    private final Standing[] standings;
+    private volatile ValidatorSet shunned = ValidatorSet.NONE;
+    private volatile long patienceNs = FIRST_PATIENCE_NS;
+    private long medianAtNs;
+
+    /** When the newest request that has its receipt was sent. */
+    private long newestServedNs;
+
+    private int credit = MOST_CREDIT;
+
+    public Reputation(int validators, int quorum, LongSupplier clockNs) {
+        this.clockNs = clockNs;
+        this.expendable = validators - quorum;
+        this.standings = new Standing[validators];
+        long longAgoNs = clockNs.getAsLong() - FORGIVEN_NS;
+        for (int i = 0; i < validators; i++) {
+            standings[i] = new Standing();
+            standings[i].receiptAtNs = longAgoNs;
+            standings[i].shunnedAtNs = longAgoNs;
+        }
+        this.medianAtNs = longAgoNs;
+        this.newestServedNs = longAgoNs;
+    }
+
+    public int validators() {
+        return standings.length;
+    }
+
+    public ValidatorSet shunned() {
+        return shunned;
+    }
+
+    /** How long a receipt may take before it is late. It grows when all are slow, so that slowness adds no load. */
+    public long patienceNs() {
+        return patienceNs;
+    }
+
+    /** Notes verified receipts for {@code entries} entries that were sent at {@code sentNs}. */
+    public synchronized void served(int validator, long sentNs, int entries) {
+        long nowNs = clockNs.getAsLong();
+        long waitNs = Math.min(nowNs - sentNs, 2 * MOST_PATIENCE_NS);
+        Standing standing = standing(validator);
+        standing.receiptAtNs = nowNs;
+        standing.waitNs = standing.waitNs == 0 ? waitNs : standing.waitNs + (waitNs - standing.waitNs) / 8;
+        if (sentNs - newestServedNs > 0) {
+            newestServedNs = sentNs;
+        }
+        credit = Math.min(MOST_CREDIT, credit + entries);
+        if (nowNs - medianAtNs >= MEDIAN_AGE_NS) {
+            medianAtNs = nowNs;
+            patienceNs = Math.min(MOST_PATIENCE_NS, medianWaitNs() * 3 / 2 + PATIENCE_MARGIN_NS);
+        }
+        if (standing.waitNs > 2 * patienceNs && shunned.size() < expendable) {
+            shun(validator);
+        } else if (sentNs - standing.shunnedAtNs > 0 && waitNs < patienceNs) {
+            pardon(validator);
+        }
+    }
+
+    /**
+     * Whether a validator that has sat on a request since {@code sentNs} is silent, in which case it is shunned: it has
+     * given no receipt meanwhile, though others have served later requests. If all are stalled, none is silent.
+     */
+    public synchronized boolean judgeSilence(int validator, long sentNs) {
+        long nowNs = clockNs.getAsLong();
+        boolean silent = nowNs - sentNs >= patienceNs
+                && nowNs - standing(validator).receiptAtNs >= patienceNs * 3 / 4
+                && newestServedNs - sentNs >= patienceNs / 8;
+        if (silent) {
+            shun(validator);
+        }
+        return silent;
+    }
+
+    /** Takes the price of hedging so many entries, if there is the credit for it. */
+    public synchronized boolean affordHedge(int entries) {
+        boolean affordable = credit >= entries * SENT_PER_HEDGE;
+        if (affordable) {
+            credit -= entries * SENT_PER_HEDGE;
+        }
+        return affordable;
+    }
+
+    /** Avoids the validator until a probe finds it ready. One that keeps failing is probed ever less often. */
+    public synchronized void shun(int validator) {
+        if (!shunned.has(validator)) {
+            long nowNs = clockNs.getAsLong();
+            Standing standing = standing(validator);
+            if (nowNs - standing.shunnedAtNs >= FORGIVEN_NS) {
+                standing.probeGapNs = 0;
+            }
+            standing.shunnedAtNs = nowNs;
+            putOffProbe(standing, nowNs);
+            shunned = shunned.with(validator);
+        }
+    }
+
+    synchronized void pardon(int validator) {
+        if (shunned.has(validator)) {
+            shunned = shunned.without(validator);
+            standing(validator).waitNs = 0;
+        }
+    }
+
+    /** A shunned validator that the caller, and nobody else, should now probe. */
+    Optional<Integer> dueForProbe() {
+        if (shunned.size() == 0) {
+            return Optional.empty();
+        }
+        synchronized (this) {
+            long nowNs = clockNs.getAsLong();
+            for (int validator = 1; validator <= validators(); validator++) {
+                if (shunned.has(validator) && nowNs - standing(validator).probeAtNs >= 0) {
+                    putOffProbe(standing(validator), nowNs);
+                    return Optional.of(validator);
+                }
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static void putOffProbe(Standing standing, long nowNs) {
+        standing.probeGapNs = Math.clamp(2 * standing.probeGapNs, FIRST_PROBE_NS, SLOWEST_PROBE_NS);
+        standing.probeAtNs = nowNs + standing.probeGapNs;
+    }
+
+    /** The lower median, so that a slow validator, alone or one of two, cannot teach a client to wait for it. */
+    private long medianWaitNs() {
+        long[] waits = Arrays.stream(standings)
+                .mapToLong(standing -> standing.waitNs)
+                .filter(waitNs -> waitNs > 0)
+                .sorted()
+                .toArray();
+        return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+    }
+
+    private Standing standing(int validator) {
+        return standings[validator - 1];
+    }
+}

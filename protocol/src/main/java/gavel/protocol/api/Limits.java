@@ -1,0 +1,20 @@
+package gavel.protocol.api;
+
+/** The most that one request may ask for. */
+public final class Limits {
+    public static final int ENTRIES = 512;
+
+    /** Slots in a question about receipts or fates. */
+    public static final int SLOTS = 256;
+
+    public static final int ORDER_BYTES = 16 << 20;
+    public static final int AUCTIONS_PER_PAGE = 100;
+    public static final int ACCOUNTS_PER_PAGE = 2_000;
+
+    /** Pages of the revealed set in one reply. */
+    public static final int PAGES = 128;
+
+    public static final int LONGEST_WAIT_MS = 10_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,57 @@
+package gavel.protocol.api;
+
+import gavel.wire.Digest;
+
+/** Where things are in version 1 of the API. The OpenAPI file describes each. */
+public final class Urls {
+    /** The media type of the binary encoding. Anyone who does not ask for it gets JSON. */
+    public static final String WIRE_TYPE = "application/vnd.gavel.wire";
+
+    public static final String STATUS = "/v1/status";
+    public static final String AUCTIONS = "/v1/auctions";
+    public static final String ACCOUNTS = "/v1/accounts";
+    public static final String ORDERS = "/v1/orders";
+
+    private Urls() {}
+
+    /** By its id, or by a name for the latest auction that has it. */
+    public static String auction(Object auction) {
+        return AUCTIONS + "/" + auction;
+    }
+
+    public static String listing(Digest auction) {
+        return auction(auction) + "/listing";
+    }
+
+    public static String entries(Digest auction) {
+        return auction(auction) + "/entries";
+    }
+
+    public static String receipts(Digest auction) {
+        return auction(auction) + "/receipts";
+    }
+
+    public static String fates(Digest auction) {
+        return auction(auction) + "/fates";
+    }
+
+    public static String result(Digest auction) {
+        return auction(auction) + "/result";
+    }
+
+    public static String rows(Digest auction) {
+        return auction(auction) + "/rows";
+    }
+
+    public static String lot(Digest auction, int lot) {
+        return auction(auction) + "/lots/" + lot;
+    }
+
+    public static String shares(Digest auction, int lot) {
+        return lot(auction, lot) + "/shares";
+    }
+
+    public static String account(String name) {
+        return ACCOUNTS + "/" + name;
+    }
+}
