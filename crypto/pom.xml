@@ -28,4 +28,30 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The default run has the machine's widest vectors; this one has AVX2's. -->
+            <id>256-bit-vectors</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <argLine>${jvm.flags} -XX:MaxVectorSize=32</argLine>
+              <reportNameSuffix>256-bit</reportNameSuffix>
+              <includes>
+                <include>gavel/crypto/field/*Test.java</include>
+                <include>gavel/crypto/group/*Test.java</include>
+                <include>gavel/crypto/sign/*Test.java</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

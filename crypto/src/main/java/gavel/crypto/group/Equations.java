@@ -8,7 +8,7 @@ import java.util.List;
  * equation i takes position i. It returns the longer equations and leaves these as they are. All inputs must be
  * public. For a Schnorr proof, fG = w + eu, that is
  *
- * {@snippet : group.equations(n).plus(w).plus(u, e).minus(group.generator(), f).holding() }
+ * <pre>group.equations(n).plus(w).plus(u, e).minus(group.generator(), f).holding()</pre>
  */
 public interface Equations {
     Equations plus(Points points);

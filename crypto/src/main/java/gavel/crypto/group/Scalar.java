@@ -47,14 +47,14 @@ public final class Scalar implements Fixed {
         this.v4 = v4;
     }
 
-    /** A negative value stands for L less its magnitude. Only the sign affects the timing. */
+    /** A negative value stands for L less its magnitude. */
     public static Scalar of(long value) {
-        return value < 0 ? of128(-value, 0).negate() : of128(value, 0);
+        return of128(value, value >> 63);
     }
 
-    /** The unsigned 128-bit number with these halves. */
+    /** The signed 128-bit number with these halves. As a weight it costs half as much as a full scalar. */
     public static Scalar of128(long low, long high) {
-        return fromWords(low, high, 0, 0);
+        return wrapped(low & MASK, (low >>> 52 | high << 12) & MASK, high >> 40, 0, 0);
     }
 
     public static Scalar random(RandomGenerator random) {
@@ -135,6 +135,20 @@ public final class Scalar implements Fixed {
             case 3 -> v3 >>> 36 | v4 << 16;
             default -> throw new IndexOutOfBoundsException(i);
         };
+    }
+
+    /** Writes, as four words of two's complement, the residue near zero: less L if this is 2^251 or more. */
+    void writeCentred(long[] to, int offset) {
+        long large = -(v4 >>> 43) >> 63;
+        long t0 = v0 - (L0 & large);
+        long t1 = v1 - (L1 & large) + (t0 >> 52);
+        long t2 = v2 - (L2 & large) + (t1 >> 52);
+        long t3 = v3 + (t2 >> 52);
+        long t4 = v4 - (L4 & large) + (t3 >> 52);
+        Scalar centred = new Scalar(t0 & MASK, t1 & MASK, t2 & MASK, t3 & MASK, t4);
+        for (int i = 0; i < 4; i++) {
+            to[offset + i] = centred.word(i);
+        }
     }
 
     public void write(byte[] to, int offset) {

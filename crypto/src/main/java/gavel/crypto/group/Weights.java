@@ -10,7 +10,7 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
-/** 128-bit weights that fold many equations into one. They come from AES-256 in counter mode. */
+/** Signed 128-bit weights that fold many equations into one. They come from AES-256 in counter mode. */
 public final class Weights {
     private static final int WEIGHT_BYTES = 16;
     private static final ThreadLocal<Cipher> SECRET = ThreadLocal.withInitial(() -> {

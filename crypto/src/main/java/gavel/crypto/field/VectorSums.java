@@ -1,0 +1,100 @@
+package gavel.crypto.field;
+
+import static gavel.crypto.field.VectorField.LANES;
+import static gavel.crypto.field.VectorField.SPECIES;
+import static jdk.incubator.vector.DoubleVector.broadcast;
+import static jdk.incubator.vector.DoubleVector.fromArray;
+
+/**
+ * Sums of {@link Limbs}, one vector of lanes at a time. A look-up is a sum too: of every entry, times 0, 1 or -1. The
+ * routines are written out in full for the reasons in {@link VectorField}.
+ */
+final class VectorSums {
+    private VectorSums() {}
+
+    static void sumAndDifference(double[] sum, double[] difference, double k, double[] a, double[] b, int lane) {
+        var factor = broadcast(SPECIES, k);
+        var a0 = fromArray(SPECIES, a, lane).mul(factor);
+        var a1 = fromArray(SPECIES, a, lane + LANES).mul(factor);
+        var a2 = fromArray(SPECIES, a, lane + 2 * LANES).mul(factor);
+        var a3 = fromArray(SPECIES, a, lane + 3 * LANES).mul(factor);
+        var a4 = fromArray(SPECIES, a, lane + 4 * LANES).mul(factor);
+        var a5 = fromArray(SPECIES, a, lane + 5 * LANES).mul(factor);
+        var b0 = fromArray(SPECIES, b, lane);
+        var b1 = fromArray(SPECIES, b, lane + LANES);
+        var b2 = fromArray(SPECIES, b, lane + 2 * LANES);
+        var b3 = fromArray(SPECIES, b, lane + 3 * LANES);
+        var b4 = fromArray(SPECIES, b, lane + 4 * LANES);
+        var b5 = fromArray(SPECIES, b, lane + 5 * LANES);
+        a0.add(b0).intoArray(sum, lane);
+        a1.add(b1).intoArray(sum, lane + LANES);
+        a2.add(b2).intoArray(sum, lane + 2 * LANES);
+        a3.add(b3).intoArray(sum, lane + 3 * LANES);
+        a4.add(b4).intoArray(sum, lane + 4 * LANES);
+        a5.add(b5).intoArray(sum, lane + 5 * LANES);
+        a0.sub(b0).intoArray(difference, lane);
+        a1.sub(b1).intoArray(difference, lane + LANES);
+        a2.sub(b2).intoArray(difference, lane + 2 * LANES);
+        a3.sub(b3).intoArray(difference, lane + 3 * LANES);
+        a4.sub(b4).intoArray(difference, lane + 4 * LANES);
+        a5.sub(b5).intoArray(difference, lane + 5 * LANES);
+    }
+
+    static void lookUp(double[] result, double[][] table, double[] digits, double parity, int lane) {
+        var digit = fromArray(SPECIES, digits, lane);
+        var magnitude = digit.abs();
+        var zero = broadcast(SPECIES, 0.0);
+        var sign = broadcast(SPECIES, 1.0).blend(parity, digit.lt(zero));
+        var w0 = zero.blend(sign, magnitude.eq(0.0));
+        var w1 = zero.blend(sign, magnitude.eq(1.0));
+        var w2 = zero.blend(sign, magnitude.eq(2.0));
+        var w3 = zero.blend(sign, magnitude.eq(3.0));
+        var w4 = zero.blend(sign, magnitude.eq(4.0));
+        var w5 = zero.blend(sign, magnitude.eq(5.0));
+        var w6 = zero.blend(sign, magnitude.eq(6.0));
+        var w7 = zero.blend(sign, magnitude.eq(7.0));
+        var w8 = zero.blend(sign, magnitude.eq(8.0));
+        for (int limb = 0; limb < Limbs.COUNT; limb++) {
+            int at = lane + limb * LANES;
+            var sum = fromArray(SPECIES, table[0], at).mul(w0);
+            sum = fromArray(SPECIES, table[1], at).fma(w1, sum);
+            sum = fromArray(SPECIES, table[2], at).fma(w2, sum);
+            sum = fromArray(SPECIES, table[3], at).fma(w3, sum);
+            sum = fromArray(SPECIES, table[4], at).fma(w4, sum);
+            sum = fromArray(SPECIES, table[5], at).fma(w5, sum);
+            sum = fromArray(SPECIES, table[6], at).fma(w6, sum);
+            sum = fromArray(SPECIES, table[7], at).fma(w7, sum);
+            sum = fromArray(SPECIES, table[8], at).fma(w8, sum);
+            sum.intoArray(result, at);
+        }
+    }
+
+    static void lookUpStored(double[] result, double[] table, int offset, double[] digits, double parity, int lane) {
+        var digit = fromArray(SPECIES, digits, lane);
+        var magnitude = digit.abs();
+        var zero = broadcast(SPECIES, 0.0);
+        var sign = broadcast(SPECIES, 1.0).blend(parity, digit.lt(zero));
+        var w0 = zero.blend(sign, magnitude.eq(0.0));
+        var w1 = zero.blend(sign, magnitude.eq(1.0));
+        var w2 = zero.blend(sign, magnitude.eq(2.0));
+        var w3 = zero.blend(sign, magnitude.eq(3.0));
+        var w4 = zero.blend(sign, magnitude.eq(4.0));
+        var w5 = zero.blend(sign, magnitude.eq(5.0));
+        var w6 = zero.blend(sign, magnitude.eq(6.0));
+        var w7 = zero.blend(sign, magnitude.eq(7.0));
+        var w8 = zero.blend(sign, magnitude.eq(8.0));
+        for (int limb = 0; limb < Limbs.COUNT; limb++) {
+            int at = offset + limb;
+            var sum = broadcast(SPECIES, table[at]).mul(w0);
+            sum = broadcast(SPECIES, table[at + Limbs.COUNT]).fma(w1, sum);
+            sum = broadcast(SPECIES, table[at + 2 * Limbs.COUNT]).fma(w2, sum);
+            sum = broadcast(SPECIES, table[at + 3 * Limbs.COUNT]).fma(w3, sum);
+            sum = broadcast(SPECIES, table[at + 4 * Limbs.COUNT]).fma(w4, sum);
+            sum = broadcast(SPECIES, table[at + 5 * Limbs.COUNT]).fma(w5, sum);
+            sum = broadcast(SPECIES, table[at + 6 * Limbs.COUNT]).fma(w6, sum);
+            sum = broadcast(SPECIES, table[at + 7 * Limbs.COUNT]).fma(w7, sum);
+            sum = broadcast(SPECIES, table[at + 8 * Limbs.COUNT]).fma(w8, sum);
+            sum.intoArray(result, lane + limb * LANES);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package gavel.crypto.field;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
+import gavel.crypto.field.Field.Parity;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Gets the vector routines compiled on a thread of its own, and keeps them so. A routine is warm when a call allocates
+ * nothing, which unlike a timing does not depend on how busy the machine is.
+ *
+ * <p>The JVM discards compiled code that has not run for some collections. So the thread goes on calling each routine
+ * once a second. If one is cold all the same, work returns to longs until it is warm again.
+ */
+final class Warmer {
+    static final Warmer INSTANCE = new Warmer();
+
+    /** A process that never asked for vectors gets them after this many operations that could have used them. */
+    private static final int OPERATIONS_BEFORE_SELF_START = 20_000;
+
+    /** Enough calls for C2 to queue a method; more only waste CPU while it waits its turn. */
+    private static final int CALLS_TO_QUEUE = 6_000;
+
+    /** The JVM drops a queued method that goes 50 ms without a call. */
+    private static final Duration COLD_PAUSE = Duration.ofMillis(10);
+
+    private static final int CALLS_PER_PAUSE = 20;
+    private static final Duration WARM_PAUSE = Duration.ofSeconds(1);
+
+    /** An operation on one vector costs about what it does on one number in longs. */
+    private static final int LEAST_VECTOR_COUNT = 2;
+
+    private final AtomicBoolean started = new AtomicBoolean();
+    private final AtomicLong coldOperations = new AtomicLong();
+    private final CountDownLatch settled = new CountDownLatch(1);
+    private volatile boolean warm;
+
+    private Warmer() {}
+
+    boolean vectorsPay(int count) {
+        if (count < LEAST_VECTOR_COUNT) {
+            return false;
+        }
+        if (!started.get() && coldOperations.addAndGet(count) > OPERATIONS_BEFORE_SELF_START) {
+            start();
+        }
+        return warm;
+    }
+
+    void start() {
+        if (started.compareAndSet(false, true)) {
+            Thread.ofPlatform().name("gavel-vector-warmer").daemon().start(this::run);
+        }
+    }
+
+    boolean await(Duration timeout) throws InterruptedException {
+        start();
+        return settled.await(timeout.toNanos(), TimeUnit.NANOSECONDS) && warm;
+    }
+
+    private void run() {
+        try {
+            if (machineSuits() && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads) {
+                keepWarm(threads);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            warm = false;
+            settled.countDown();
+        }
+    }
+
+    private void keepWarm(ThreadMXBean threads) throws InterruptedException {
+        List<Runnable> routines = routines();
+        int calls = CALLS_TO_QUEUE;
+        while (threads.isThreadAllocatedMemoryEnabled()) {
+            List<Runnable> cold = routines.stream()
+                    .filter(routine -> allocates(routine, threads))
+                    .toList();
+            warm = cold.isEmpty();
+            if (warm) {
+                settled.countDown();
+                calls = CALLS_TO_QUEUE;
+                Thread.sleep(WARM_PAUSE);
+            } else {
+                for (int i = 0; i < calls; i++) {
+                    cold.forEach(Runnable::run);
+                }
+                calls = CALLS_PER_PAUSE;
+                Thread.sleep(COLD_PAUSE);
+            }
+        }
+    }
+
+    private static boolean allocates(Runnable routine, ThreadMXBean threads) {
+        long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+        routine.run();
+        return threads.getCurrentThreadAllocatedBytes() != beforeBytes;
+    }
+
+    private static List<Runnable> routines() {
+        VectorField field = new VectorField(1);
+        double[][] table = field.registers(Field.TABLE_ENTRIES);
+        double[] zeros = field.register();
+        double[] result = field.register();
+        return List.of(
+                () -> field.multiply(result, zeros, zeros),
+                () -> field.square(result, zeros),
+                () -> field.sumAndDifference(result, result, 1, zeros, zeros),
+                () -> field.lookUp(result, table, zeros, Parity.ODD),
+                () -> field.lookUpStored(result, zeros, 0, zeros, Parity.ODD));
+    }
+
+    /** Whether there is a Vector API, a C2 to compile it, fused multiply-add, and vectors wide enough to beat longs. */
+    static boolean machineSuits() {
+        try {
+            Class.forName("jdk.incubator.vector.DoubleVector");
+            Class.forName("com.sun.management.HotSpotDiagnosticMXBean");
+        } catch (ClassNotFoundException absent) {
+            return false;
+        }
+        HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        return vm != null
+                && vm.getVMOption("UseFMA").getValue().equals("true")
+                && vm.getVMOption("UseCompiler").getValue().equals("true")
+                && vm.getVMOption("TieredStopAtLevel").getValue().equals("4")
+                && VectorField.WIDTH >= 4;
+    }
+}

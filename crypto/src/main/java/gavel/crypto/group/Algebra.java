@@ -1,0 +1,199 @@
+package gavel.crypto.group;
+
+import gavel.crypto.field.Field;
+import gavel.crypto.field.Field.Parity;
+import gavel.crypto.field.Limbs;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Field operations as expressions, so that the encodings read like their specifications. Each result is a register
+ * that lasts until {@link #recycle}. A condition is an int with a bit for each lane. All of it takes constant time.
+ */
+final class Algebra<E> {
+    /** A root r of 1/a in the lanes where a is a non-zero square, and elsewhere of SQRT_M1/a, or 0. Of either sign. */
+    record InverseRoot<E>(E r, int wasSquare) {}
+
+    final E zero;
+    final E one;
+    final E d;
+    final E sqrtM1;
+
+    private final Field<E> field;
+    private final int lanes;
+    private final List<E> registers = new ArrayList<>();
+    private int used;
+    private final E unused;
+    private final E[] choices;
+    private final double[] digits;
+    private final double[] limbs;
+    private final int[] limbOffsets;
+    private final long[] words = new long[4];
+
+    Algebra(Field<E> field) {
+        this.field = field;
+        lanes = field.lanes();
+        zero = field.register();
+        one = Constant.ONE.in(field);
+        d = Constant.D.in(field);
+        sqrtM1 = Constant.SQRT_M1.in(field);
+        unused = field.register();
+        choices = Arrays.copyOf(field.registers(0), Field.TABLE_ENTRIES);
+        digits = new double[lanes];
+        limbs = new double[lanes * Limbs.COUNT];
+        limbOffsets = new int[lanes];
+        Arrays.setAll(limbOffsets, lane -> lane * Limbs.COUNT);
+    }
+
+    void recycle() {
+        used = 0;
+    }
+
+    /** The low 255 bits of each of the first {@code count} encodings, or of as many as there are lanes. */
+    E read(byte[] from, int offset, int stride, int count) {
+        ByteBuffer in = ByteBuffer.wrap(from).order(ByteOrder.LITTLE_ENDIAN);
+        for (int lane = 0; lane < Math.min(lanes, count); lane++) {
+            for (int i = 0; i < words.length; i++) {
+                words[i] = in.getLong(offset + lane * stride + 8 * i);
+            }
+            Limbs.fromWords(words, limbs, limbOffsets[lane]);
+        }
+        E result = next();
+        field.gather(result, limbs, limbOffsets, 0);
+        return result;
+    }
+
+    /** Writes the lanes as consecutive encodings from {@code first} on, as far as there is room. */
+    void write(E a, int topBits, byte[] to, int first) {
+        ByteBuffer out = ByteBuffer.wrap(to).order(ByteOrder.LITTLE_ENDIAN).position(first * Element.SIZE);
+        for (int lane = 0; lane < lanes && out.hasRemaining(); lane++) {
+            reduce(a, lane);
+            out.putLong(words[0])
+                    .putLong(words[1])
+                    .putLong(words[2])
+                    .putLong(words[3] | (long) (topBits >>> lane) << 63);
+        }
+    }
+
+    E times(E a, E b) {
+        E result = next();
+        field.multiply(result, a, b);
+        return result;
+    }
+
+    E square(E a) {
+        return squareRepeatedly(a, 1);
+    }
+
+    E plus(E a, E b) {
+        E result = next();
+        field.sumAndDifference(result, unused, 1, a, b);
+        return result;
+    }
+
+    E minus(E a, E b) {
+        E result = next();
+        field.sumAndDifference(unused, result, 1, a, b);
+        return result;
+    }
+
+    E negate(E a) {
+        return minus(zero, a);
+    }
+
+    E choose(int condition, E ifSet, E otherwise) {
+        Arrays.fill(choices, otherwise);
+        choices[1] = ifSet;
+        for (int lane = 0; lane < lanes; lane++) {
+            digits[lane] = condition >>> lane & 1;
+        }
+        E result = next();
+        field.lookUp(result, choices, digits, Parity.EVEN);
+        return result;
+    }
+
+    E negateIf(int condition, E a) {
+        return choose(condition, negate(a), a);
+    }
+
+    E abs(E a) {
+        return negateIf(isNegative(a), a);
+    }
+
+    /** A number counts as negative if its least residue is odd. */
+    int isNegative(E a) {
+        int condition = 0;
+        for (int lane = 0; lane < lanes; lane++) {
+            reduce(a, lane);
+            condition |= ((int) words[0] & 1) << lane;
+        }
+        return condition;
+    }
+
+    int isZero(E a) {
+        int condition = 0;
+        for (int lane = 0; lane < lanes; lane++) {
+            reduce(a, lane);
+            condition |= Constant.isZero(words[0] | words[1] | words[2] | words[3]) << lane;
+        }
+        return condition;
+    }
+
+    /** The power p - 2, which is 8(p - 5)/8 + 3. */
+    E invert(E a) {
+        return times(squareRepeatedly(rootPower(a), 3), times(square(a), a));
+    }
+
+    InverseRoot<E> inverseRoot(E a) {
+        E r = rootPower(a);
+        E fourthRootOfOne = times(a, square(r));
+        int wasSquare = 0;
+        int flipped = 0;
+        for (int lane = 0; lane < lanes; lane++) {
+            reduce(fourthRootOfOne, lane);
+            int minusOne = Constant.MINUS_ONE.matches(words);
+            wasSquare |= (minusOne | Constant.ONE.matches(words)) << lane;
+            flipped |= (minusOne | Constant.MINUS_SQRT_M1.matches(words)) << lane;
+        }
+        return new InverseRoot<>(choose(flipped, times(r, sqrtM1), r), wasSquare);
+    }
+
+    /** The power (p - 5)/8 = 2^252 - 3. Each onesN is the power 2^N - 1. */
+    private E rootPower(E a) {
+        E ones2 = times(square(a), a);
+        E ones4 = times(squareRepeatedly(ones2, 2), ones2);
+        E ones5 = times(square(ones4), a);
+        E ones10 = times(squareRepeatedly(ones5, 5), ones5);
+        E ones20 = times(squareRepeatedly(ones10, 10), ones10);
+        E ones25 = times(squareRepeatedly(ones20, 5), ones5);
+        E ones50 = times(squareRepeatedly(ones25, 25), ones25);
+        E ones100 = times(squareRepeatedly(ones50, 50), ones50);
+        E ones200 = times(squareRepeatedly(ones100, 100), ones100);
+        E ones250 = times(squareRepeatedly(ones200, 50), ones50);
+        return times(squareRepeatedly(ones250, 2), a);
+    }
+
+    private E squareRepeatedly(E a, int times) {
+        E result = next();
+        field.square(result, a);
+        for (int i = 1; i < times; i++) {
+            field.square(result, result);
+        }
+        return result;
+    }
+
+    private void reduce(E a, int lane) {
+        field.store(a, lane, limbs, 0);
+        Limbs.toWords(limbs, 0, words);
+    }
+
+    private E next() {
+        if (used == registers.size()) {
+            registers.add(field.register());
+        }
+        return registers.get(used++);
+    }
+}

@@ -1,0 +1,167 @@
+package gavel.crypto.group;
+
+import gavel.crypto.field.Field;
+import gavel.crypto.field.Limbs;
+
+/**
+ * The point formulas of the curve -x^2 + y^2 = 1 + dx^2y^2, a point to a lane, over any {@link Field}. They are the
+ * extended coordinates of Hisil, Wong, Carter and Dawson (2008), which hold for every pair of points and so need no
+ * branches. An instance owns scratch registers: it is for one thread.
+ */
+final class Curve<E> {
+    /** The doubles in a stored point: X, Y, Z and T, each as {@link Limbs}. */
+    static final int POINT = 4 * Limbs.COUNT;
+
+    static final int X = 0;
+    static final int Y = Limbs.COUNT;
+    static final int Z = 2 * Limbs.COUNT;
+    static final int T = 3 * Limbs.COUNT;
+
+    /** The point (x/z, y/z), with t = xy/z. Each coordinate has size 1. */
+    record Point<E>(E x, E y, E z, E t) {}
+
+    /** A point made ready to be added: y + x, y - x, z and 2dt. */
+    record Addend<E>(E plus, E minus, E z, E t2d) {}
+
+    final Field<E> field;
+    final int lanes;
+
+    private final E zero;
+    private final E one;
+    private final E twiceD;
+    private final int[] offsets;
+    private final E a;
+    private final E b;
+    private final E c;
+    private final E e;
+    private final E f;
+    private final E g;
+    private final E h;
+    private final E unused;
+
+    Curve(Field<E> field) {
+        this.field = field;
+        lanes = field.lanes();
+        offsets = new int[lanes];
+        zero = field.register();
+        one = Constant.ONE.in(field);
+        twiceD = Constant.TWICE_D.in(field);
+        a = field.register();
+        b = field.register();
+        c = field.register();
+        e = field.register();
+        f = field.register();
+        g = field.register();
+        h = field.register();
+        unused = field.register();
+    }
+
+    Point<E> point() {
+        return new Point<>(field.register(), field.register(), field.register(), field.register());
+    }
+
+    Addend<E> addend() {
+        return new Addend<>(field.register(), field.register(), field.register(), field.register());
+    }
+
+    void setIdentity(Point<E> p) {
+        field.sumAndDifference(p.x, p.t, 1, zero, zero);
+        field.sumAndDifference(p.y, p.z, 1, one, zero);
+    }
+
+    void copy(E to, E from) {
+        field.sumAndDifference(to, unused, 1, from, zero);
+    }
+
+    void negate(E to, E from) {
+        field.sumAndDifference(unused, to, 1, zero, from);
+    }
+
+    void timesTwiceD(E to, E from) {
+        field.multiply(to, from, twiceD);
+    }
+
+    void prepare(Addend<E> to, Point<E> p) {
+        field.sumAndDifference(to.plus, to.minus, 1, p.y, p.x);
+        copy(to.z, p.z);
+        timesTwiceD(to.t2d, p.t);
+    }
+
+    void add(Point<E> p, Addend<E> q) {
+        field.multiply(g, p.z, q.z);
+        add(p, q.plus, q.minus, q.t2d, g, false);
+    }
+
+    void subtract(Point<E> p, Addend<E> q) {
+        field.multiply(g, p.z, q.z);
+        add(p, /* plus= */ q.minus, /* minus= */ q.plus, q.t2d, g, true);
+    }
+
+    /** Adds a point whose z is 1, without reading that z. */
+    void addAffine(Point<E> p, Addend<E> q) {
+        add(p, q.plus, q.minus, q.t2d, p.z, false);
+    }
+
+    /** Doubles a point, at least once. Only the last doubling needs to compute t. */
+    void twice(Point<E> p, int times) {
+        for (int i = 0; i < times; i++) {
+            field.sumAndDifference(e, unused, 1, p.x, p.y);
+            field.square(a, p.x);
+            field.square(b, p.y);
+            field.square(c, p.z);
+            field.square(e, e);
+            field.sumAndDifference(h, g, 1, b, a);
+            field.sumAndDifference(unused, f, 2, c, g);
+            field.sumAndDifference(unused, e, 1, e, h);
+            finish(p); // Its e times f, sizes 3 and 4, is the largest product in any formula.
+        }
+        field.multiply(p.t, e, h);
+    }
+
+    /** Loads consecutive stored points from {@code first} on. Lanes past the end repeat the last point. */
+    void load(Point<E> p, double[] points, int first) {
+        for (int lane = 0; lane < lanes; lane++) {
+            offsets[lane] = Math.min((first + lane) * POINT, points.length - POINT);
+        }
+        gather(p, points, offsets, 0);
+    }
+
+    void gather(Point<E> p, double[] points, int[] at, int shift) {
+        field.gather(p.x, points, at, shift + X);
+        field.gather(p.y, points, at, shift + Y);
+        field.gather(p.z, points, at, shift + Z);
+        field.gather(p.t, points, at, shift + T);
+    }
+
+    /** Stores the lanes as consecutive points from {@code first} on, as far as there is room. */
+    void store(Point<E> p, double[] points, int first) {
+        int count = Math.min(lanes, points.length / POINT - first);
+        for (int lane = 0; lane < count; lane++) {
+            storeLane(p, lane, points, (first + lane) * POINT);
+        }
+    }
+
+    void storeLane(Point<E> p, int lane, double[] to, int offset) {
+        field.store(p.x, lane, to, offset + X);
+        field.store(p.y, lane, to, offset + Y);
+        field.store(p.z, lane, to, offset + Z);
+        field.store(p.t, lane, to, offset + T);
+    }
+
+    private void add(Point<E> p, E plus, E minus, E t2d, E zz, boolean negateT) {
+        field.sumAndDifference(b, a, 1, p.y, p.x);
+        field.multiply(c, p.t, t2d);
+        field.multiply(a, a, minus);
+        field.multiply(b, b, plus);
+        field.sumAndDifference(negateT ? f : g, negateT ? g : f, 2, zz, c);
+        field.sumAndDifference(h, e, 1, b, a);
+        finish(p);
+        field.multiply(p.t, e, h);
+    }
+
+    private void finish(Point<E> p) {
+        field.multiply(p.y, g, h);
+        field.multiply(p.x, e, f);
+        field.multiply(p.z, f, g);
+    }
+}

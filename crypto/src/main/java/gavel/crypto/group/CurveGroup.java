@@ -1,0 +1,112 @@
+package gavel.crypto.group;
+
+import gavel.crypto.field.Fields;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/** The group on our own curve arithmetic. */
+final class CurveGroup implements Group {
+    static final CurveGroup FASTEST = new CurveGroup(Fields.fastest());
+
+    /** At 83 KB a table. A process uses a few: two generators and the keys in service. */
+    private static final int CACHED_BASES = 32;
+
+    private final Fields fields;
+    private final TabledBase generator;
+    private final SequencedMap<Element, TabledBase> bases = new LinkedHashMap<>(CACHED_BASES, 0.75f, true);
+
+    CurveGroup(Fields fields) {
+        this.fields = fields;
+        // Ed25519's base point stands for ristretto's generator, so one table serves both.
+        generator = new TabledBase(Edwards25519.basePoint(fields));
+    }
+
+    Fields fields() {
+        return fields;
+    }
+
+    @Override
+    public PointBatch decode(byte[] from, int offset, int stride, int count) {
+        return PointBatch.decode(fields, new RistrettoEncoding<>(fields.forCount(count)), from, offset, stride, count);
+    }
+
+    @Override
+    public Element hashToGroup(byte[] uniform) {
+        if (uniform.length != 2 * Element.SIZE) {
+            throw new IllegalArgumentException("hashing to the group takes 64 bytes, not " + uniform.length);
+        }
+        RistrettoEncoding<?> ristretto = new RistrettoEncoding<>(fields.forCount(1));
+        Points first = PointBatch.of(fields, ristretto.map(uniform, 0));
+        return first.add(PointBatch.of(fields, ristretto.map(uniform, Element.SIZE)))
+                .element();
+    }
+
+    @Override
+    public Points concat(List<Points> batches) {
+        return PointBatch.concat(fields, batches);
+    }
+
+    @Override
+    public TabledBase generator() {
+        return generator;
+    }
+
+    @Override
+    public FixedBase fixedBase(Element base) {
+        if (base.equals(Element.GENERATOR)) {
+            return generator;
+        }
+        synchronized (bases) {
+            TabledBase prepared = bases.computeIfAbsent(base, this::prepare);
+            if (bases.size() > CACHED_BASES) {
+                bases.pollFirstEntry();
+            }
+            return prepared;
+        }
+    }
+
+    @Override
+    public Points combine(List<Points> batches, List<Scalar> coefficients) {
+        int size = commonSize(batches, coefficients);
+        List<double[]> stored = batches.stream()
+                .map(batch -> PointBatch.sized(size, batch).stored())
+                .toList();
+        return PointBatch.of(fields, new SparseSum<>(fields.forCount(size)).of(stored, coefficients));
+    }
+
+    @Override
+    public PointBatch combineEach(List<Points> batches, List<List<Scalar>> coefficients) {
+        int size = commonSize(batches, coefficients);
+        List<WindowedSum.Term> terms = new ArrayList<>();
+        for (int j = 0; j < batches.size(); j++) {
+            PointBatch.requireSize(size, coefficients.get(j).size());
+            Digits digits = new Digits(coefficients.get(j));
+            terms.add(
+                    new WindowedSum.Term(PointBatch.sized(size, batches.get(j)).stored(), digits, digits.bits()));
+        }
+        return PointBatch.of(fields, new WindowedSum<>(fields.forCount(size)).of(terms));
+    }
+
+    @Override
+    public FoldedEquations equations(int count) {
+        return new FoldedEquations(this, count);
+    }
+
+    private TabledBase prepare(Element base) {
+        PointBatch point = decode(base.bytes(), 0, Element.SIZE, 1);
+        if (!point.allValid()) {
+            throw new IllegalArgumentException(base + " is not a group element");
+        }
+        return new TabledBase(point);
+    }
+
+    private static int commonSize(List<Points> batches, List<?> coefficients) {
+        PointBatch.requireSize(batches.size(), coefficients.size());
+        if (batches.isEmpty()) {
+            throw new IllegalArgumentException("there are no batches to combine");
+        }
+        return batches.getFirst().size();
+    }
+}
