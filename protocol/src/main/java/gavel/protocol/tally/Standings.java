@@ -8,6 +8,8 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Bidders;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -34,6 +36,11 @@ import java.util.function.Function;
 public final class Standings {
     private static final int NOBODY = -1;
     private static final int POSITION = 0;
+
+    /** An encoded row that names a slot, less its account. */
+    private static final int ROW_BYTES = 102;
+
+    private static final byte[] NO_NAME = Wire.encode("");
     private static final Standing[] STANDINGS = Standing.values();
     private static final byte SPARE_COPY = -1;
     private static final Comparator<CheckedBatch> RANK_ORDER =
@@ -46,6 +53,8 @@ public final class Standings {
     private final List<CheckedBatch> batches;
     private final int[] batchStarts;
     private final SlotTable slots;
+    private final byte[][] encodedNames;
+    private final byte[][] encodedRanks;
 
     private final int[] batchOf;
     private final int[] accounts;
@@ -80,10 +89,14 @@ public final class Standings {
         this.lots = new int[size];
         this.depositCents = new long[size];
         this.standings = new byte[size];
+        this.encodedNames = new byte[bidders.count()][];
+        Arrays.setAll(encodedNames, account -> Wire.encode(bidders.name(account)));
+        this.encodedRanks = new byte[batches.size()][];
         for (int batch = 0; batch < batches.size(); batch++) {
-            for (int position = batchStarts[batch]; position < batchStarts[batch + 1]; position++) {
-                admit(batch, position);
-            }
+            read(batch);
+        }
+        for (int position = 0; position < size; position++) {
+            countOnce(position);
         }
         new Funds().judgeAll();
     }
@@ -91,6 +104,15 @@ public final class Standings {
     /** How many entries the cut has, spare copies included. */
     int size() {
         return standings.length;
+    }
+
+    /** The most that {@link #encodeRow} writes. */
+    int longestRow() {
+        return ROW_BYTES
+                + Arrays.stream(encodedNames)
+                        .mapToInt(name -> name.length)
+                        .max()
+                        .orElse(NO_NAME.length);
     }
 
     int shard() {
@@ -134,6 +156,20 @@ public final class Standings {
                 standing(position));
     }
 
+    /** Writes the {@link Wire} encoding of {@link #row} with no object made, which is several times quicker. */
+    void encodeRow(int position, ByteBuffer out) {
+        byte[] rank = encodedRanks[batchOf[position]];
+        out.put(batches.get(batchOf[position]).slots(), index(position) * Digest.SIZE, Digest.SIZE)
+                .put(accounts[position] == NOBODY ? NO_NAME : encodedNames[accounts[position]])
+                .putLong(depositCents[position])
+                .put(rank, 0, rank.length - Integer.BYTES)
+                .putInt(index(position));
+        Optional<Digest> named = named(position);
+        out.put((byte) (named.isPresent() ? 1 : 0));
+        named.ifPresent(slot -> out.put(slot.bytes()));
+        out.put(standings[position]);
+    }
+
     /** Puts amounts that come by lane into rank order. */
     long[] byPosition(Function<LaneId, long[]> byLane) {
         Map<LaneId, long[]> lanes = new HashMap<>();
@@ -150,29 +186,37 @@ public final class Standings {
         return cents;
     }
 
-    /** Reads an entry, and leaves its slot counted at the right copy so far. */
-    private void admit(int batch, int position) {
+    /** Short loops that each miss the cache in one place let the processor overlap the misses. */
+    private void read(int batch) {
         CheckedBatch checked = batches.get(batch);
         Entries entries = checked.batch().entries();
-        int index = position - batchStarts[batch];
-        int account = bidders.number(entries.key(index));
-        boolean known = account >= 0 && bidders.shard(account) == shard;
-        boolean wellSigned = known && checked.wellSigned().get(index);
-        batchOf[position] = batch;
-        accounts[position] = known ? account : NOBODY;
-        lots[position] = entries.lot(index);
-        depositCents[position] = entries.depositCents(index);
-        if (entries.replaces(index).isPresent()) {
-            namesSlot.set(position);
+        int start = batchStarts[batch];
+        encodedRanks[batch] = Wire.encode(checked.batch().rank(0));
+        for (int index = 0; index < entries.count(); index++) {
+            batchOf[start + index] = batch;
+            lots[start + index] = entries.lot(index);
+            depositCents[start + index] = entries.depositCents(index);
+            if (entries.replaces(index).isPresent()) {
+                namesSlot.set(start + index);
+            }
         }
-        // A well-signed entry is void until its turn at the funds says otherwise.
-        set(position, wellSigned ? Standing.VOID : Standing.BAD_SIGNATURE);
+        for (int index = 0; index < entries.count(); index++) {
+            int account = bidders.number(entries.key(index));
+            boolean known = account >= 0 && bidders.shard(account) == shard;
+            accounts[start + index] = known ? account : NOBODY;
+            // A well-signed entry is void until its turn at the funds says otherwise.
+            boolean wellSigned = known && checked.wellSigned().get(index);
+            set(start + index, wellSigned ? Standing.VOID : Standing.BAD_SIGNATURE);
+        }
+    }
 
+    /** Leaves the entry's slot counted at the right copy so far. */
+    private void countOnce(int position) {
         int seen = slots.size();
-        int number = slots.add(checked.slot(index));
+        int number = slots.add(slot(position));
         if (number < seen) {
             int earlier = (int) slots.get(number, POSITION);
-            if (!wellSigned || isWellSigned(earlier)) {
+            if (!isWellSigned(position) || isWellSigned(earlier)) {
                 standings[position] = SPARE_COPY;
                 return;
             }

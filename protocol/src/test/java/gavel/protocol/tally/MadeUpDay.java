@@ -1,0 +1,186 @@
+package gavel.protocol.tally;
+
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.Roster;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.wire.Digest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Cuts made of chosen entries, with signatures and amounts declared instead of computed. */
+final class MadeUpDay {
+    /** An entry, with what checking and opening it would find. */
+    record Entry(
+            int account,
+            int lot,
+            long deposit,
+            long amount,
+            Optional<Digest> replaces,
+            boolean withdrawal,
+            boolean signed,
+            Digest slot) {
+        Entry copy(boolean wellSigned) {
+            return new Entry(account, lot, deposit, amount, replaces, withdrawal, wellSigned, slot);
+        }
+    }
+
+    /** One shard's input to the rules. */
+    record Shard(List<CheckedBatch> batches, Map<LaneId, long[]> amounts) {}
+
+    record Ranked(Entry entry, Rank rank) {}
+
+    final Cluster cluster;
+    final Auction auction;
+
+    /** Accounts numbered from {@code funds.length} on are not enrolled. */
+    MadeUpDay(int shards, int lots, long[] funds) {
+        SplittableRandom random = new SplittableRandom(1);
+        List<SigningKey> keys =
+                Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
+        List<Roster.Member> members = IntStream.range(0, keys.size())
+                .mapToObj(i -> new Roster.Member(
+                        "v" + i,
+                        keys.get(i).verifyingKey(),
+                        new Digest(i, 0, 0, 0),
+                        Collections.nCopies(shards, new Roster.Endpoint("localhost", 1, 2))))
+                .toList();
+        Roster roster = new Roster("test", 1, 2, shards, keys.getFirst().verifyingKey(), members);
+        cluster = new Cluster(
+                roster,
+                Ceremony.runInMemory(roster.id(), 2, keys, random).getFirst().key());
+        Listing listing = new Listing(
+                "day",
+                1,
+                IntStream.range(0, lots)
+                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .toList());
+        Ciphertext reserve = new Sealer(cluster, listing.id(cluster))
+                .reserves(List.of(Money.ZERO), random)
+                .getFirst();
+        Ledger ledger = new Ledger(cluster);
+        Stream.of(
+                        new Instruction.Enrol(IntStream.range(0, funds.length)
+                                .mapToObj(account ->
+                                        new Instruction.Enrolment(name(account), key(account), Optional.empty()))
+                                .toList()),
+                        new Instruction.Credit(
+                                "funds",
+                                IntStream.range(0, funds.length)
+                                        .mapToObj(account ->
+                                                new Instruction.Transfer(name(account), new Money(funds[account])))
+                                        .toList()),
+                        new Instruction.ListAuction(listing, Collections.nCopies(lots, reserve)))
+                .forEach(instruction -> ledger.apply(List.of(Order.sign(cluster, keys.getFirst(), 1, instruction))));
+        auction = ledger.auction(listing.id(cluster)).orElseThrow();
+    }
+
+    static String name(int account) {
+        return "trader-" + account;
+    }
+
+    static Digest slot(RandomGenerator random) {
+        return new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+    }
+
+    /** Puts entries in batches of up to {@code most}, in that order, on lanes chosen at random. */
+    Shard cut(int shard, List<Entry> entries, int lanes, int most, RandomGenerator random, Consumer<Ranked> ranked) {
+        List<CheckedBatch> batches = new ArrayList<>();
+        Map<LaneId, BatchHeader> tips = new HashMap<>();
+        Map<LaneId, LongStream.Builder> amounts = new HashMap<>();
+        long stampNs = 1;
+        for (int from = 0;
+                from < entries.size();
+                from += batches.getLast().batch().header().count()) {
+            List<Entry> run = entries.subList(from, Math.min(entries.size(), from + random.nextInt(most + 1)));
+            LaneId lane = new LaneId(1 + random.nextInt(lanes), 1);
+            BatchHeader tip = tips.get(lane);
+            BatchHeader header = new BatchHeader(
+                    auction.id(),
+                    shard,
+                    lane,
+                    tip == null ? 1 : tip.number() + 1,
+                    tip == null ? 0 : tip.end(),
+                    run.size(),
+                    Digest.ZERO,
+                    BatchHeader.Link.NONE);
+            tips.put(lane, header);
+            stampNs += lanes == 1 ? 1 : random.nextInt(2);
+            batches.add(batch(header, stampNs, run));
+            for (int i = 0; i < run.size(); i++) {
+                amounts.computeIfAbsent(lane, _ -> LongStream.builder())
+                        .add(run.get(i).amount());
+                ranked.accept(new Ranked(run.get(i), batches.getLast().batch().rank(i)));
+            }
+        }
+        Collections.shuffle(batches, random);
+        return new Shard(
+                batches,
+                amounts.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey,
+                                lane -> lane.getValue().build().toArray())));
+    }
+
+    Revealed reveal(int shard, Shard cut, int parts) {
+        Paging paging = new Paging(
+                new Standings(cut.batches(), auction.bidders(), shard, 7),
+                auction.listing().lots().size());
+        List<Paging.Encoded> pages = IntStream.range(0, parts)
+                .boxed()
+                .flatMap(part -> paging.encode(part, parts).stream())
+                .toList();
+        return new Revealed(auction.id(), paging, pages, cut.amounts()::get);
+    }
+
+    private static VerifyingKey key(int account) {
+        return VerifyingKey.fromBytes(slot(new SplittableRandom(account)).bytes());
+    }
+
+    private static CheckedBatch batch(BatchHeader header, long stampNs, List<Entry> run) {
+        ByteBuffer bytes = ByteBuffer.allocate(run.size() * Entries.SIZE);
+        byte[] slots = new byte[run.size() * Digest.SIZE];
+        BitSet signed = new BitSet();
+        for (int i = 0; i < run.size(); i++) {
+            Entry entry = run.get(i);
+            bytes.position(i * Entries.SIZE)
+                    .put((byte) Entries.VERSION)
+                    .put((byte) (entry.withdrawal() ? Entries.WITHDRAWAL : Entries.BID))
+                    .putInt(entry.lot())
+                    .put(key(entry.account()).bytes())
+                    .putLong(entry.deposit())
+                    .put(entry.replaces().orElse(Digest.ZERO).bytes());
+            entry.slot().write(slots, i * Digest.SIZE);
+            signed.set(i, entry.signed());
+        }
+        return new CheckedBatch(new StampedBatch(header, stampNs, new Entries(bytes.array())), slots, signed);
+    }
+}

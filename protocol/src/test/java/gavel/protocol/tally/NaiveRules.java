@@ -1,0 +1,119 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.tally.MadeUpDay.Entry;
+import gavel.protocol.tally.MadeUpDay.Ranked;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The rules written for reading, not speed. It knows nothing of shards, and recounts the deposits at every step. */
+final class NaiveRules {
+    private final long[] funds;
+    private final List<Ranked> counted;
+
+    /** The withdrawals and replacements that took effect, and the bids that were let in. */
+    private final List<Entry> effective = new ArrayList<>();
+
+    private final Set<Entry> unfunded = new HashSet<>();
+
+    NaiveRules(List<Ranked> cut, long[] funds) {
+        this.funds = funds;
+        this.counted = cut.stream()
+                .collect(Collectors.groupingBy(copy -> copy.entry().slot()))
+                .values()
+                .stream()
+                .map(copies -> Collections.min(
+                        copies,
+                        Comparator.comparing((Ranked copy) -> !wellSigned(copy.entry()))
+                                .thenComparing(Ranked::rank)))
+                .sorted(Comparator.comparing(Ranked::rank))
+                .toList();
+        counted.stream().map(Ranked::entry).filter(this::wellSigned).forEach(this::apply);
+    }
+
+    List<RevealedRow> rows(int lot, long reserve) {
+        List<Ranked> rows =
+                counted.stream().filter(row -> row.entry().lot() == lot).toList();
+        Optional<Ranked> winner = rows.stream()
+                .filter(row -> status(row.entry()) == Status.LOST
+                        && reserve >= 0
+                        && row.entry().amount() >= reserve)
+                .min(Comparator.comparingLong((Ranked row) -> -row.entry().amount())
+                        .thenComparing(Ranked::rank));
+        return rows.stream()
+                .map(row -> row(
+                        row.entry(), row.rank(), winner.equals(Optional.of(row)) ? Status.WON : status(row.entry())))
+                .toList();
+    }
+
+    private RevealedRow row(Entry entry, Rank rank, Status status) {
+        return new RevealedRow(
+                "lot-" + entry.lot(),
+                entry.slot(),
+                entry.account() < funds.length ? MadeUpDay.name(entry.account()) : "",
+                wellSigned(entry) ? Amounts.money(entry.amount()) : Optional.empty(),
+                new Money(entry.deposit()),
+                rank,
+                entry.replaces(),
+                status);
+    }
+
+    private void apply(Entry entry) {
+        if (entry.replaces().filter(slot -> named(entry.account(), slot)).isPresent()) {
+            return;
+        }
+        effective.add(entry);
+        long held = effective.stream()
+                .filter(other -> other.account() == entry.account() && !named(other.account(), other.slot()))
+                .mapToLong(Entry::deposit)
+                .sum();
+        if (held > funds[entry.account()]) {
+            effective.removeLast();
+            unfunded.add(entry);
+        }
+    }
+
+    private boolean named(int account, Digest slot) {
+        return effective.stream()
+                .anyMatch(
+                        entry -> entry.account() == account && entry.replaces().equals(Optional.of(slot)));
+    }
+
+    private Status status(Entry entry) {
+        if (!wellSigned(entry)) {
+            return Status.BAD_SIGNATURE;
+        }
+        if (entry.withdrawal()) {
+            boolean hit = counted.stream()
+                    .map(Ranked::entry)
+                    .anyMatch(bid -> entry.replaces().equals(Optional.of(bid.slot()))
+                            && bid.account() == entry.account()
+                            && wellSigned(bid)
+                            && !bid.withdrawal());
+            return hit && effective.contains(entry) ? Status.APPLIED : Status.VOID;
+        }
+        if (named(entry.account(), entry.slot())) {
+            return Status.WITHDRAWN;
+        }
+        if (!effective.contains(entry)) {
+            return unfunded.contains(entry) ? Status.UNFUNDED : Status.VOID;
+        }
+        if (entry.amount() < 0) {
+            return Status.UNOPENABLE;
+        }
+        return entry.amount() > entry.deposit() ? Status.OVER_DEPOSIT : Status.LOST;
+    }
+
+    private boolean wellSigned(Entry entry) {
+        return entry.signed() && entry.account() < funds.length;
+    }
+}

@@ -1,0 +1,220 @@
+package gavel.protocol.tally;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.tally.MadeUpDay.Entry;
+import gavel.protocol.tally.MadeUpDay.Ranked;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RulesTest {
+    private static final long[] FUNDS = {100, 10, 40, 25, 400, 3000};
+    private static final int LOTS = 4;
+    private static final MadeUpDay DAY = new MadeUpDay(1, LOTS, FUNDS);
+    private static final Certificate UNSIGNED = new Certificate(List.of());
+
+    private final SplittableRandom random = new SplittableRandom(5);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void randomDaysReadAsTheNaiveModelSays(int shards) {
+        MadeUpDay day = new MadeUpDay(shards, LOTS, FUNDS);
+        Set<Status> seen = EnumSet.noneOf(Status.class);
+        for (int seed = 0; seed < 400; seed++) {
+            SplittableRandom dice = new SplittableRandom(seed);
+            List<Entry> entries = randomEntries(dice, seed % 20 == 0 ? 500 : dice.nextInt(60));
+            long[] reserves = dice.longs(LOTS, -1, 9).toArray();
+            List<Ranked> ranked = new ArrayList<>();
+            List<Revealed> revealed = new ArrayList<>();
+            for (int shard = 0; shard < shards; shard++) {
+                int home = shard;
+                List<Entry> local = entries.stream()
+                        .filter(entry -> day.cluster.shardOf(MadeUpDay.name(entry.account())) == home)
+                        .toList();
+                revealed.add(day.reveal(shard, day.cut(shard, local, 3, 5, dice, ranked::add), 1 + dice.nextInt(7)));
+            }
+            Result result = Result.merge(
+                    day.auction.listing(),
+                    reserves,
+                    revealed.stream().map(Revealed::tally).toList());
+            NaiveRules model = new NaiveRules(ranked, FUNDS);
+            for (int lot = 0; lot < LOTS; lot++) {
+                List<RevealedRow> rows =
+                        RevealedRow.all(lot(result, lot), pages(revealed, lot)).orElseThrow();
+                assertThat(rows).as("seed %d", seed).isEqualTo(model.rows(lot, reserves[lot]));
+                assertThat(result.lots().get(lot).winner())
+                        .isEqualTo(rows.stream()
+                                .filter(row -> row.status() == Status.WON)
+                                .map(row -> new Offer(
+                                        row.slot(), row.account(), row.amount().orElseThrow(), row.rank()))
+                                .findAny());
+                rows.forEach(row -> seen.add(row.status()));
+            }
+        }
+        assertThat(seen).containsExactly(Status.values());
+    }
+
+    @Test
+    void aReplacementUsesTheOldDepositAndAnUnfundedOneLeavesTheOldBid() {
+        Entry old = bid(0, 80, 50);
+        assertThat(statuses(old, replacement(old, 100, 40))).containsExactly(Status.WITHDRAWN, Status.WON);
+        assertThat(statuses(old, replacement(old, 101, 60))).containsExactly(Status.WON, Status.UNFUNDED);
+    }
+
+    @Test
+    void theFirstEntryToNameASlotWinsEvenAheadOfIt() {
+        Entry old = bid(0, 80, 50);
+        assertThat(statuses(withdrawal(0, old), replacement(old, 10, 5), old, bid(0, 100, 1)))
+                .containsExactly(Status.APPLIED, Status.VOID, Status.WITHDRAWN, Status.WON);
+    }
+
+    @Test
+    void nobodyWithdrawsAnothersBid() {
+        Entry bid = bid(0, 80, 50);
+        assertThat(statuses(bid, withdrawal(1, bid), withdrawal(0, bid).copy(false)))
+                .containsExactly(Status.WON, Status.VOID, Status.BAD_SIGNATURE);
+    }
+
+    @Test
+    void aSpoiledCopyNeitherKillsABidNorLendsItRank() {
+        Entry spoiled = bid(0, 50, 50);
+        assertThat(statuses(spoiled.copy(false), bid(4, 50, 50), spoiled, spoiled))
+                .containsExactly(Status.WON, Status.LOST);
+    }
+
+    @Test
+    void anEntryInTheWrongShardIsNotWellSigned() {
+        MadeUpDay day = new MadeUpDay(2, LOTS, FUNDS);
+        int wrong = 1 - day.cluster.shardOf(MadeUpDay.name(0));
+        Revealed revealed = day.reveal(wrong, day.cut(wrong, List.of(bid(0, 5, 5)), 1, 1, random, _ -> {}), 1);
+        assertThat(revealed.page(0).page().rows())
+                .extracting(Page.Row::standing)
+                .containsExactly(Standing.BAD_SIGNATURE);
+    }
+
+    @Test
+    void aReaderNoticesAPageThatIsMissingRepeatedChangedOrAnotherLots() {
+        Revealed revealed =
+                reveal(Stream.generate(() -> bid(5, 10, 3)).limit(3 * Page.ROWS).toList());
+        ProvedLot lot = lot(result(revealed), 0);
+        ProvedPage first = revealed.page(0);
+        ProvedPage second = revealed.page(1);
+        ProvedPage third = revealed.page(2);
+        byte[] raised = third.amounts().clone();
+        raised[Long.BYTES - 1]++;
+
+        assertThat(RevealedRow.all(lot, List.of(third, first, second)).orElseThrow())
+                .hasSize(3 * Page.ROWS);
+        assertThat(RevealedRow.all(lot, List.of(first, second))).isEmpty();
+        assertThat(RevealedRow.all(lot, List.of(first, second, revealed.page(1))))
+                .isEmpty();
+        assertThat(RevealedRow.all(lot, List.of(first, second, new ProvedPage(third.page(), raised, third.path()))))
+                .isEmpty();
+        assertThat(RevealedRow.all(lot, List.of(first, second, third, revealed.page(3))))
+                .isEmpty();
+        assertThat(lot.verify(DAY.cluster, DAY.auction.id()))
+                .as("with no signatures")
+                .isFalse();
+    }
+
+    @Test
+    void everySlotIsProvedByItsOwnPageAndLotOnly() {
+        List<Entry> entries = randomEntries(random, 600);
+        Revealed revealed = reveal(entries);
+        Result result = result(revealed);
+        for (Entry entry : entries) {
+            ProvedPage page = revealed.page(revealed.leafOf(entry.slot()).orElseThrow());
+            assertThat(new ProvedRow(lot(result, entry.lot()), page).under(result.summary(), entry.slot()))
+                    .isPresent();
+            assertThat(new ProvedRow(lot(result, (entry.lot() + 1) % LOTS), page).under(result.summary(), entry.slot()))
+                    .isEmpty();
+        }
+        assertThat(revealed.leafOf(MadeUpDay.slot(random))).isEmpty();
+    }
+
+    private static List<Entry> randomEntries(SplittableRandom dice, int count) {
+        List<Entry> entries = new ArrayList<>();
+        while (entries.size() < count) {
+            int kind = entries.isEmpty() ? 9 : dice.nextInt(10);
+            Optional<Entry> other = entries.stream()
+                    .skip(dice.nextInt(Math.max(1, entries.size())))
+                    .findFirst();
+            boolean signed = dice.nextInt(8) > 0;
+            if (kind == 0) {
+                entries.add(other.orElseThrow().copy(signed));
+                continue;
+            }
+            Optional<Digest> names = other.filter(_ -> kind <= 4).map(Entry::slot);
+            int account = names.isPresent() && dice.nextInt(6) > 0
+                    ? other.orElseThrow().account()
+                    : dice.nextInt(FUNDS.length + 1);
+            boolean withdrawal = kind == 1;
+            entries.add(new Entry(
+                    account,
+                    dice.nextInt(LOTS),
+                    withdrawal ? 0 : dice.nextInt(20),
+                    withdrawal ? -1 : dice.nextInt(-1, 10),
+                    names,
+                    withdrawal,
+                    signed,
+                    MadeUpDay.slot(dice)));
+        }
+        Collections.shuffle(entries, dice);
+        return entries.subList(0, count - count / 10);
+    }
+
+    private Entry bid(int account, long deposit, long amount) {
+        return new Entry(account, 0, deposit, amount, Optional.empty(), false, true, MadeUpDay.slot(random));
+    }
+
+    private Entry replacement(Entry old, long deposit, long amount) {
+        return new Entry(
+                old.account(), 0, deposit, amount, Optional.of(old.slot()), false, true, MadeUpDay.slot(random));
+    }
+
+    private Entry withdrawal(int account, Entry old) {
+        return new Entry(account, 0, 0, -1, Optional.of(old.slot()), true, true, MadeUpDay.slot(random));
+    }
+
+    private List<Status> statuses(Entry... inRankOrder) {
+        Revealed revealed = reveal(List.of(inRankOrder));
+        return revealed.page(0).rows(result(revealed).lots().getFirst()).stream()
+                .map(RevealedRow::status)
+                .toList();
+    }
+
+    private Revealed reveal(List<Entry> inRankOrder) {
+        return DAY.reveal(0, DAY.cut(0, inRankOrder, 1, 3, random, _ -> {}), 2);
+    }
+
+    private static Result result(Revealed revealed) {
+        return Result.merge(DAY.auction.listing(), new long[LOTS], List.of(revealed.tally()));
+    }
+
+    private static ProvedLot lot(Result result, int lot) {
+        return new ProvedLot(
+                result.summary(),
+                UNSIGNED,
+                result.lots().get(lot),
+                result.tree().path(lot));
+    }
+
+    private static List<ProvedPage> pages(List<Revealed> shards, int lot) {
+        return shards.stream()
+                .flatMap(shard -> IntStream.range(shard.firstLeaf(lot), shard.firstLeaf(lot + 1))
+                        .mapToObj(shard::page))
+                .toList();
+    }
+}

@@ -1,0 +1,81 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.tally.MadeUpDay.Entry;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Times the tally of a standard day. A validator runs this code once a day, so the first round, in a fresh JVM, is the
+ * one that counts; that is why it is not a JMH benchmark.
+ */
+public final class TallyTiming {
+    private static final int BIDS = 1_500_000;
+    private static final int ACCOUNTS = 40_000;
+    private static final int LOTS = 2_000;
+    private static final int PARTS = 4;
+
+    private TallyTiming() {}
+
+    public static void main(String[] args) {
+        SplittableRandom random = new SplittableRandom();
+        MadeUpDay day = new MadeUpDay(
+                1, LOTS, LongStream.generate(() -> 1L << 40).limit(ACCOUNTS).toArray());
+        MadeUpDay.Shard cut =
+                day.cut(0, Stream.generate(() -> bid(random)).limit(BIDS).toList(), 21, 200, random, _ -> {});
+        System.gc();
+        for (int round = 1; round <= 3; round++) {
+            System.out.print("round " + round + ", in ms:");
+            Standings standings =
+                    timed("standings", () -> new Standings(cut.batches(), day.auction.bidders(), 0, random.nextLong()));
+            Paging paging = timed("grouping", () -> new Paging(standings, LOTS));
+            List<Paging.Encoded> pages = timed(
+                    "pages",
+                    () -> IntStream.range(0, PARTS)
+                            .parallel()
+                            .mapToObj(part -> paging.encode(part, PARTS))
+                            .flatMap(List::stream)
+                            .toList());
+            Revealed revealed =
+                    timed("| amounts", () -> new Revealed(day.auction.id(), paging, pages, cut.amounts()::get));
+            timed(
+                    "result",
+                    () -> Result.merge(day.auction.listing(), new long[LOTS], List.of(revealed.tally()))
+                            .summary()
+                            .statement());
+            long bytes = timed(
+                    "| for the store",
+                    () -> IntStream.range(0, revealed.leaves())
+                            .mapToLong(leaf -> revealed.encodedPage(leaf).length)
+                            .sum());
+            System.out.println(" (" + (bytes >> 20) + " MiB)");
+        }
+    }
+
+    /** A tenth of the bids go to the busiest lot, and a twentieth come from the busiest account. */
+    private static Entry bid(RandomGenerator random) {
+        int account = random.nextInt(20) == 0 ? 0 : random.nextInt(ACCOUNTS);
+        int lot = random.nextInt(10) == 0 ? 0 : random.nextInt(LOTS);
+        return new Entry(
+                account,
+                lot,
+                100_000,
+                random.nextInt(1000) * 100L,
+                Optional.empty(),
+                false,
+                true,
+                MadeUpDay.slot(random));
+    }
+
+    private static <T> T timed(String step, Supplier<T> work) {
+        long startNs = System.nanoTime();
+        T value = work.get();
+        System.out.print(" " + step + " " + (System.nanoTime() - startNs) / 1_000_000);
+        return value;
+    }
+}
