@@ -30,7 +30,7 @@ public final class Liveness {
         Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
     }
 
-    void heard(int validator) {
+    public void heard(int validator) {
         heardNs[validator] = host.monotonicNs();
     }
 
@@ -59,6 +59,15 @@ public final class Liveness {
                 .filter(this::alive)
                 .boxed()
                 .toList();
+    }
+
+    public boolean hasQuorum() {
+        long sinceNs = host.monotonicNs() - SILENT_NS;
+        int heard = 1;
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            heard += validator != self && heardNs[validator] - sinceNs > 0 ? 1 : 0;
+        }
+        return heard >= cluster.quorum();
     }
 
     /** Another validator each time, in turn, passing over the silent unless all are. */

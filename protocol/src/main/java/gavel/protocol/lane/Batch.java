@@ -4,22 +4,17 @@ import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.quorum.Checks;
 import gavel.wire.Digest;
-import gavel.wire.Domain;
 import gavel.wire.MerkleTree;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /**
  * One link of a lane, as it is proposed, stored and exported. The digest of its header vouches for everything here but
  * the signature, and so for the whole lane below it.
  *
- * @param signature the owner's, so that nobody else can tell a returning voter that it voted for something else
+ * @param signature the owner's, on the header
  */
 public record Batch(BatchHeader header, Optional<CertifiedHeader> previous, Entries entries, Signature signature) {
-    private static final Domain SIGNED = new Domain("batch-signature");
-
     /** Where a lane is. */
     public record Place(Digest auction, int shard, LaneId lane) {}
 
@@ -32,7 +27,8 @@ public record Batch(BatchHeader header, Optional<CertifiedHeader> previous, Entr
             MerkleTree tree,
             SigningKey owner) {
         BatchHeader header = header(cluster, place, previous, entries, tree);
-        return new Batch(header, previous, entries, owner.sign(SIGNED.hash(header.digest())));
+        return new Batch(
+                header, previous, entries, SignedHeader.sign(header, owner).signature());
     }
 
     /** Whether the header is the one that the entries and the previous batch call for. Checks no signature. */
@@ -47,8 +43,8 @@ public record Batch(BatchHeader header, Optional<CertifiedHeader> previous, Entr
                 && header.equals(header(cluster, place, previous, entries, entries.tree()));
     }
 
-    public BooleanSupplier checkOwner(Checks checks) {
-        return checks.signature(header.lane().owner(), SIGNED.hash(header.digest()), signature);
+    public SignedHeader signedHeader() {
+        return new SignedHeader(header, signature);
     }
 
     private static Place place(BatchHeader header) {

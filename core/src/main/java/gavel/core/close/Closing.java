@@ -1,0 +1,167 @@
+package gavel.core.close;
+
+import gavel.core.Self;
+import gavel.core.Table;
+import gavel.core.lane.Lanes;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.api.Reason;
+import gavel.protocol.close.Cut;
+import gavel.protocol.close.CutProof;
+import gavel.protocol.close.Report;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.quorum.Checks;
+import gavel.protocol.quorum.Voice;
+import gavel.protocol.quorum.Vote;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * One process's part in closing an auction. It only moves forward:
+ *
+ * <ul>
+ *   <li>From open to sealed: at the close by its own clock, on seeing the cut in the log, or on being told in recovery
+ *       that an earlier boot had sealed. The seal is on disk before the first report leaves.
+ *   <li>Sealed, it reports until the cut is in the log. Sealed or not, it proposes a cut from any quorum of reports.
+ * </ul>
+ */
+public final class Closing {
+    /** Present once this process has sealed. */
+    public static final Table<Boolean> SEALED = new Table<>("sealed", Boolean.class);
+
+    /** A report from each validator that has sealed, to remind it should it lose its disk. */
+    public static final Table<Report> SEALS = new Table<>("seal", Report.class);
+
+    private static final long REPORT_AGAIN_NS = Duration.ofMillis(400).toNanos();
+    private static final long ALARM_NS = Duration.ofMillis(250).toNanos();
+
+    private final Self self;
+    private final Digest auction;
+    private final long closeNs;
+    private final Lanes lanes;
+    private final Consumer<CutProof> propose;
+    private final Map<Integer, Report> seals = new TreeMap<>();
+    private final Map<Integer, Report> reports = new TreeMap<>();
+    private boolean sealed;
+    private boolean announced;
+    private boolean alarmSet;
+    private boolean proposed;
+    private boolean finished;
+    private long reportedNs;
+
+    public Closing(Self self, Digest auction, long closeNs, Lanes lanes, Consumer<CutProof> propose) {
+        this.self = self;
+        this.auction = auction;
+        this.closeNs = closeNs;
+        this.lanes = lanes;
+        this.propose = propose;
+        this.sealed = SEALED.get(self.store(), auction).isPresent();
+        SEALS.scan(self.store(), report -> seals.put(report.vote().validator(), report), auction);
+    }
+
+    /** Whether this process may vote in the lanes now. */
+    public boolean open() {
+        return self.active() && !sealed && self.host().wallNs() < closeNs;
+    }
+
+    public Optional<Report> sealOf(int validator) {
+        return Optional.ofNullable(seals.get(validator));
+    }
+
+    /** Recovery: seals if a peer shows this validator's own report. Its bare word would let a liar end the bidding. */
+    public void inheritSeal(Report report) {
+        if (!sealed && isSignedBy(self.validator(), report)) {
+            seal();
+        }
+    }
+
+    /** The cut is in the log, or the auction is cancelled: nothing is left to vote on or report. */
+    public void finish(Reason reason) {
+        if (!finished) {
+            finished = true;
+            reports.clear();
+            seal();
+            lanes.end(reason);
+        }
+    }
+
+    /** Called about ten times a second once recovery has ended. */
+    public void tick() {
+        if (finished) {
+            return;
+        }
+        if (!announced && open()) {
+            setAlarm();
+        } else if (!announced) {
+            announced = true;
+            seal();
+            report();
+            lanes.end(Reason.CLOSED);
+        } else if (self.host().monotonicNs() - reportedNs >= REPORT_AGAIN_NS) {
+            report();
+        }
+    }
+
+    public void onSealed(int sender, LaneMessage.Sealed message) {
+        Report report = message.report();
+        if (finished || proposed || !lanes.absorb(sender, message.tips()) || !isSignedBy(sender, report)) {
+            return;
+        }
+        // Tips only rise, so a report that they cover now is covered when the cut is made.
+        if (Cut.of(self.cluster(), lanes.tips()).covers(report.claims())) {
+            if (seals.putIfAbsent(sender, report) == null) {
+                SEALS.put(self.store(), report, auction, sender);
+            }
+            reports.put(sender, report);
+            proposeIfReady();
+        }
+    }
+
+    private boolean isSignedBy(int validator, Report report) {
+        return report.vote().validator() == validator
+                && new Checks(self.cluster())
+                        .vote(self.shard(), Report.statement(auction, report.claims()), report.vote())
+                        .getAsBoolean();
+    }
+
+    private void setAlarm() {
+        long leftNs = closeNs - self.host().wallNs();
+        if (!alarmSet && leftNs < ALARM_NS) {
+            alarmSet = true;
+            self.host().after(Duration.ofNanos(Math.max(leftNs, 1_000)), () -> {
+                alarmSet = false;
+                tick();
+            });
+        }
+    }
+
+    private void report() {
+        reportedNs = self.host().monotonicNs();
+        List<CertifiedHeader> tips = lanes.tips();
+        Cut claims = Cut.of(self.cluster(), tips);
+        Report report = new Report(claims, self.vote(Report.statement(auction, claims)));
+        self.store().afterSync(() -> self.broadcast(new LaneMessage.Sealed(auction, report, tips)));
+    }
+
+    private void proposeIfReady() {
+        List<Vote> votes = reports.values().stream().map(Report::vote).toList();
+        Voice.choose(votes, self.cluster().quorum()).ifPresent(quorum -> {
+            proposed = true;
+            List<Report> chosen = reports.values().stream()
+                    .filter(report -> quorum.contains(report.vote()))
+                    .toList();
+            propose.accept(new CutProof(auction, self.shard(), lanes.tips(), chosen));
+        });
+    }
+
+    private void seal() {
+        if (!sealed) {
+            sealed = true;
+            SEALED.put(self.store(), true, auction);
+        }
+    }
+}

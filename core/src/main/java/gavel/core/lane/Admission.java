@@ -1,0 +1,137 @@
+package gavel.core.lane;
+
+import gavel.core.Self;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Bidders;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+
+/** The entry validator: takes a client's entry past the listing, the cryptography and the funds into its own lane. */
+final class Admission {
+    private final Self self;
+    private final Supplier<Auction> auction;
+    private final Book book;
+    private final OwnLane lane;
+    private final ReceiptFinder receipts;
+    private final BooleanSupplier open;
+    private final IntToLongFunction heldCents;
+    private final Triage triage;
+    private final Map<Intake.Kind, Intake> intakes = new EnumMap<>(Intake.Kind.class);
+
+    /** @param heldCents what an account has put down in all unsettled auctions, as this process sees it */
+    Admission(
+            Self self,
+            Supplier<Auction> auction,
+            Book book,
+            OwnLane lane,
+            ReceiptFinder receipts,
+            BooleanSupplier open,
+            IntToLongFunction heldCents) {
+        this.self = self;
+        this.auction = auction;
+        this.book = book;
+        this.lane = lane;
+        this.receipts = receipts;
+        this.open = open;
+        this.heldCents = heldCents;
+        this.triage = new Triage(self.host());
+        for (Intake.Kind kind : Intake.Kind.values()) {
+            intakes.put(kind, new Intake(self, auction.get().id(), kind, this::admit));
+        }
+    }
+
+    void submit(Entries entries, long connection, Consumer<Answers> reply) {
+        Request request = new Request(entries.count(), reply);
+        if (!open.getAsBoolean()) {
+            List<ReceiptFinder.Question> questions = new ArrayList<>();
+            for (int i = 0; i < entries.count(); i++) {
+                Digest slot = entries.slot(auction.get().id(), self.shard(), i);
+                questions.add(new ReceiptFinder.Question(slot, request.seat(i)));
+            }
+            receipts.answer(questions, seat -> seat.refuse(Reason.CLOSED));
+            return;
+        }
+        Bidders bidders = auction.get().bidders();
+        for (int i = 0; i < entries.count(); i++) {
+            int account = bidders.number(entries.key(i));
+            Optional<Reason> objection = objection(bidders, account, entries.lot(i));
+            if (objection.isPresent()) {
+                request.seat(i).refuse(objection.get());
+            } else {
+                Intake.Kind kind = triage.sort(connection, account);
+                Intake.Arrival arrival =
+                        new Intake.Arrival(entries.only(i), account, connection, kind, request.seat(i));
+                Objects.requireNonNull(intakes.get(kind)).add(arrival);
+            }
+        }
+        intakes.values().forEach(Intake::advance);
+    }
+
+    /** What can be held against an entry before any arithmetic is spent on it. */
+    private Optional<Reason> objection(Bidders bidders, int account, int lot) {
+        if (lot >= auction.get().listing().lots().size()) {
+            return Optional.of(Reason.UNKNOWN_LOT);
+        }
+        if (account < 0) {
+            return Optional.of(Reason.UNKNOWN_ACCOUNT);
+        }
+        if (bidders.shard(account) != self.shard()) {
+            return Optional.of(Reason.WRONG_SHARD);
+        }
+        return self.liveness().hasQuorum() ? lane.obstacle(false) : Optional.of(Reason.NO_QUORUM);
+    }
+
+    private void admit(List<Intake.Verdict> verdicts) {
+        List<ReceiptFinder.Question> repeats = new ArrayList<>();
+        for (Intake.Verdict verdict : verdicts) {
+            Request.Seat seat = verdict.arrival().seat();
+            triage.checked(verdict.arrival().connection(), verdict.flaw().isEmpty());
+            if (verdict.flaw().isPresent()) {
+                seat.refuse(verdict.flaw().get());
+            } else if (book.locate(verdict.slot()).isPresent()) {
+                repeats.add(new ReceiptFinder.Question(verdict.slot(), seat));
+            } else if (!lane.join(verdict.slot(), seat)) {
+                admit(verdict.arrival(), verdict.slot());
+            }
+        }
+        receipts.answer(repeats, Request.Seat::pending);
+        lane.advance();
+    }
+
+    private void admit(Intake.Arrival arrival, Digest slot) {
+        boolean inBulk = arrival.kind() != Intake.Kind.ORDINARY;
+        Optional<Reason> refusal = open.getAsBoolean()
+                ? lane.obstacle(inBulk).or(() -> book.counts(slot) ? Optional.empty() : overreach(arrival))
+                : Optional.of(Reason.CLOSED);
+        if (refusal.isPresent()) {
+            arrival.seat().refuse(refusal.get());
+        } else {
+            book.count(slot, arrival.account(), arrival.entry(), 0);
+            lane.add(slot, arrival.entry(), inBulk, arrival.seat());
+        }
+    }
+
+    private Optional<Reason> overreach(Intake.Arrival arrival) {
+        int account = arrival.account();
+        Entries entry = arrival.entry();
+        long freed = entry.replaces(0).map(old -> book.freedCents(account, old)).orElse(0L);
+        // At its limit an account can still take back a bid that holds money.
+        if (book.entryCount(account) >= Limits.ENTRIES_PER_ACCOUNT && !(entry.isWithdrawal(0) && freed > 0)) {
+            return Optional.of(Reason.TOO_MANY_BIDS);
+        }
+        long free = auction.get().bidders().fundsCents(account) - heldCents.applyAsLong(account) + freed;
+        return entry.depositCents(0) > Math.max(free, 0) ? Optional.of(Reason.INSUFFICIENT_FUNDS) : Optional.empty();
+    }
+}

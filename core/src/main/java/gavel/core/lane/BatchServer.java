@@ -1,0 +1,35 @@
+package gavel.core.lane;
+
+import gavel.core.Host;
+import gavel.core.Self;
+import gavel.core.message.LaneMessage;
+
+/** Serves stored batches to peers that missed them, of any auction, and during this process's own recovery too. */
+public final class BatchServer {
+    private static final int REPLY_BYTES = 512 << 10;
+    private static final int JOBS_PER_PEER = 8;
+
+    private final Self self;
+    private final int[] jobs;
+
+    public BatchServer(Self self) {
+        this.self = self;
+        this.jobs = new int[self.cluster().size() + 1];
+    }
+
+    public void onFetch(int sender, LaneMessage.Fetch fetch) {
+        if (jobs[sender] == JOBS_PER_PEER) {
+            return;
+        }
+        jobs[sender]++;
+        LaneStore disk = new LaneStore(self.store(), fetch.auction());
+        self.host()
+                .work(
+                        Host.Priority.NORMAL,
+                        () -> disk.descend(fetch.lane(), fetch.number(), fetch.digest(), fetch.lowest(), REPLY_BYTES),
+                        batches -> {
+                            jobs[sender]--;
+                            self.send(sender, new LaneMessage.Batches(fetch.auction(), fetch.lane(), batches));
+                        });
+    }
+}

@@ -1,0 +1,113 @@
+package gavel.core.lane;
+
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.LaneId;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One process's running view of an auction: where each well-signed slot is, and what each account has put down. It
+ * counts a slot once. It only advises an entry validator; the close entry is judged from the cut alone.
+ */
+final class Book {
+    record Location(LaneId lane, int batch, int index) {}
+
+    private record Withdrawal(int account, Digest slot) {}
+
+    /** A position in {@link #batches}, plus one, over the entry's index; or 0 while the slot is in no firm batch. */
+    private static final int LOCATION = 0;
+
+    private static final int ACCOUNT = 1;
+    private static final int DEPOSIT = 2;
+
+    /** Above any balance, and far enough below overflow that views can be added up. */
+    private static final long MAX_HELD_CENTS = 1L << 55;
+
+    private final SlotTable slots;
+    private final List<BatchHeader> batches = new ArrayList<>();
+    private final Set<Withdrawal> aheadOfTheirBids = new HashSet<>();
+    private long[] heldCents = new long[0];
+    private int[] entryCounts = new int[0];
+
+    Book(long salt) {
+        slots = new SlotTable(DEPOSIT + 1, salt);
+    }
+
+    long heldCents(int account) {
+        return account < heldCents.length ? heldCents[account] : 0;
+    }
+
+    int entryCount(int account) {
+        return account < entryCounts.length ? entryCounts[account] : 0;
+    }
+
+    boolean counts(Digest slot) {
+        return slots.find(slot) != SlotTable.ABSENT;
+    }
+
+    /** What withdrawing or replacing this slot would free for the account. */
+    long freedCents(int account, Digest slot) {
+        int number = slots.find(slot);
+        return number != SlotTable.ABSENT && slots.get(number, ACCOUNT) == account ? slots.get(number, DEPOSIT) : 0;
+    }
+
+    Optional<Location> locate(Digest slot) {
+        int number = slots.find(slot);
+        long location = number == SlotTable.ABSENT ? 0 : slots.get(number, LOCATION);
+        if (location == 0) {
+            return Optional.empty();
+        }
+        BatchHeader header = batches.get((int) (location >>> Integer.SIZE) - 1);
+        return Optional.of(new Location(header.lane(), header.number(), (int) location));
+    }
+
+    /** Counts a well-signed entry that is in a firm batch. */
+    void file(Digest slot, int account, BatchHeader header, Entries entries, int index) {
+        if (batches.isEmpty() || !batches.getLast().equals(header)) {
+            batches.add(header);
+        }
+        int number = count(slot, account, entries, index);
+        if (slots.get(number, LOCATION) == 0) {
+            slots.set(number, LOCATION, (long) batches.size() << Integer.SIZE | index);
+        }
+    }
+
+    /** Counts a well-signed entry unless its slot has been, and returns the slot's number. */
+    int count(Digest slot, int account, Entries entries, int index) {
+        int known = slots.size();
+        int number = slots.add(slot);
+        if (number < known) {
+            return number;
+        }
+        if (account >= heldCents.length) {
+            heldCents = Arrays.copyOf(heldCents, 2 * account + 1);
+            entryCounts = Arrays.copyOf(entryCounts, heldCents.length);
+        }
+        entryCounts[account]++;
+        slots.set(number, ACCOUNT, account);
+        if (aheadOfTheirBids.isEmpty() || !aheadOfTheirBids.remove(new Withdrawal(account, slot))) {
+            long deposit = Math.min(entries.depositCents(index), MAX_HELD_CENTS - heldCents[account]);
+            slots.set(number, DEPOSIT, deposit);
+            heldCents[account] += deposit;
+        }
+        entries.replaces(index).ifPresent(old -> free(account, old));
+        return number;
+    }
+
+    private void free(int account, Digest slot) {
+        int number = slots.find(slot);
+        if (number == SlotTable.ABSENT) {
+            aheadOfTheirBids.add(new Withdrawal(account, slot));
+        } else if (slots.get(number, ACCOUNT) == account) {
+            heldCents[account] -= slots.get(number, DEPOSIT);
+            slots.set(number, DEPOSIT, 0);
+        }
+    }
+}

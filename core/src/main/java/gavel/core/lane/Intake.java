@@ -1,0 +1,131 @@
+package gavel.core.lane;
+
+import gavel.core.Host;
+import gavel.core.Self;
+import gavel.crypto.sign.SignatureBatch;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.crypto.tdh2.Tdh2;
+import gavel.crypto.tdh2.ThresholdKey;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Labels;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** One queue of entries that wait for their signatures and proofs to be checked, and the jobs that check them. */
+final class Intake {
+    /**
+     * How a queue is served. A job has a fixed cost of many entries, so it waits out the pause to fill, unless it is
+     * already full.
+     */
+    enum Kind {
+        ORDINARY(Host.Priority.URGENT, 256, 4, Duration.ofMillis(5), Limits.WAITING_ENTRIES),
+        BULK(Host.Priority.NORMAL, 512, 2, Duration.ofMillis(5), Limits.WAITING_ENTRIES),
+        /** From connections that have lately sent mostly forgeries. */
+        SUSPECT(Host.Priority.BACKGROUND, 64, 1, Duration.ofMillis(50), 63);
+
+        private final Host.Priority priority;
+        private final int entriesPerJob;
+        private final int jobs;
+        private final Duration pause;
+        private final int capacity;
+
+        Kind(Host.Priority priority, int entriesPerJob, int jobs, Duration pause, int capacity) {
+            this.priority = priority;
+            this.entriesPerJob = entriesPerJob;
+            this.jobs = jobs;
+            this.pause = pause;
+            this.capacity = capacity;
+        }
+    }
+
+    record Arrival(Entries entry, int account, long connection, Kind kind, Request.Seat seat) {}
+
+    record Verdict(Arrival arrival, Digest slot, Optional<Reason> flaw) {}
+
+    private final Self self;
+    private final Digest auction;
+    private final Kind kind;
+    private final Consumer<List<Verdict>> onChecked;
+    private final Queue<Arrival> waiting = new ArrayDeque<>();
+    private int jobs;
+    private boolean pausing;
+
+    Intake(Self self, Digest auction, Kind kind, Consumer<List<Verdict>> onChecked) {
+        this.self = self;
+        this.auction = auction;
+        this.kind = kind;
+        this.onChecked = onChecked;
+    }
+
+    void add(Arrival arrival) {
+        if (waiting.size() < kind.capacity) {
+            waiting.add(arrival);
+        } else {
+            arrival.seat().refuse(Reason.BUSY);
+        }
+    }
+
+    void advance() {
+        while (jobs < kind.jobs && (waiting.size() >= kind.entriesPerJob || (!waiting.isEmpty() && !pausing))) {
+            List<Arrival> arrivals = new ArrayList<>();
+            while (arrivals.size() < kind.entriesPerJob && !waiting.isEmpty()) {
+                arrivals.add(waiting.remove());
+            }
+            start(arrivals);
+        }
+    }
+
+    private void start(List<Arrival> arrivals) {
+        jobs++;
+        ThresholdKey key = self.cluster().key();
+        int shard = self.shard();
+        self.host().work(kind.priority, () -> check(key, auction, shard, arrivals), verdicts -> {
+            jobs--;
+            onChecked.accept(verdicts);
+            advance();
+        });
+        if (!pausing) {
+            pausing = true;
+            self.host().after(kind.pause, () -> {
+                pausing = false;
+                advance();
+            });
+        }
+    }
+
+    private static List<Verdict> check(ThresholdKey key, Digest auction, int shard, List<Arrival> arrivals) {
+        List<Digest> slots = new ArrayList<>();
+        SignatureBatch signatures = new SignatureBatch();
+        for (Arrival arrival : arrivals) {
+            slots.add(arrival.entry().slot(auction, shard, 0));
+            arrival.entry().addSignature(signatures, slots.getLast(), 0);
+        }
+        BitSet signed = signatures.verify();
+        List<Digest> labels = new ArrayList<>();
+        List<Ciphertext> ciphertexts = new ArrayList<>();
+        signed.stream().filter(i -> !arrivals.get(i).entry().isWithdrawal(0)).forEach(i -> {
+            labels.add(Labels.bid(slots.get(i)));
+            ciphertexts.add(arrivals.get(i).entry().ciphertext(0));
+        });
+        BitSet proved = Tdh2.check(key, labels, ciphertexts).valid();
+        List<Verdict> verdicts = new ArrayList<>();
+        for (int i = 0, bid = 0; i < arrivals.size(); i++) {
+            Optional<Reason> flaw = Optional.empty();
+            if (!signed.get(i)) {
+                flaw = Optional.of(Reason.BAD_SIGNATURE);
+            } else if (!arrivals.get(i).entry().isWithdrawal(0) && !proved.get(bid++)) {
+                flaw = Optional.of(Reason.BAD_PROOF);
+            }
+            verdicts.add(new Verdict(arrivals.get(i), slots.get(i), flaw));
+        }
+        return verdicts;
+    }
+}

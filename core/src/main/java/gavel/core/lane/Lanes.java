@@ -1,0 +1,238 @@
+package gavel.core.lane;
+
+import gavel.core.Self;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.close.Cut;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.SignedHeader;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Bidders;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One auction's lanes at one process, as their owner, a voter, and the keeper of a copy of each. */
+public final class Lanes {
+    /** How long after the seal a batch in flight may still get its receipts, from voters whose clocks are later. */
+    private static final Duration GRACE = Duration.ofMillis(250);
+
+    private static final int TICKS_PER_COMPARISON = 3;
+
+    private record Owner(OwnLane lane, Admission admission) {}
+
+    private final Self self;
+    private final Supplier<Auction> auction;
+    private final BooleanSupplier open;
+    private final IntToLongFunction allHeldCents;
+    private final Replica replica;
+    private final Book book;
+    private final Allowances allowances;
+    private final Checker checker;
+    private final Fetcher fetcher;
+    private final Voter voter;
+    private final ReceiptFinder receipts;
+    private final Map<LaneId, Integer> owed = new TreeMap<>();
+    private @Nullable Owner owner;
+    private boolean ended;
+    private int ticks;
+
+    /**
+     * @param open whether this process may vote now: recovered, not sealed, and before the close by its clock
+     * @param allHeldCents what an account has put down in all unsettled auctions
+     * @param onFirm called when more batches are firm
+     */
+    public Lanes(
+            Self self,
+            Supplier<Auction> auction,
+            BooleanSupplier open,
+            IntToLongFunction allHeldCents,
+            Runnable onFirm) {
+        this.self = self;
+        this.auction = auction;
+        this.open = open;
+        this.allHeldCents = allHeldCents;
+        this.replica = new Replica(self, auction.get().id());
+        this.book = new Book(self.host().random().nextLong());
+        this.allowances = new Allowances(self.host(), self.cluster().size());
+        this.checker = new Checker(self, replica, () -> ended, this::file, onFirm);
+        this.fetcher = new Fetcher(self, replica, checker::advance);
+        this.voter = new Voter(self, auction.get().listing(), replica, allowances, open, this::checkIfEnded);
+        this.receipts = new ReceiptFinder(self, replica, book);
+    }
+
+    public FirmLanes firm() {
+        return checker;
+    }
+
+    /** What the account has put down in this auction, as this process sees it. */
+    public long heldCents(int account) {
+        return book.heldCents(account);
+    }
+
+    /** Only for a process that has finished recovery. */
+    public void submit(Entries entries, long connection, Consumer<Answers> reply) {
+        if (owner == null) {
+            OwnLane lane = new OwnLane(self, replica);
+            owner = new Owner(lane, new Admission(self, auction, book, lane, receipts, open, allHeldCents));
+        }
+        owner.admission().submit(entries, connection, reply);
+    }
+
+    public void receipts(List<Digest> slots, Consumer<Answers> reply) {
+        Request request = new Request(slots.size(), reply);
+        receipts.answer(
+                IntStream.range(0, slots.size())
+                        .mapToObj(i -> new ReceiptFinder.Question(slots.get(i), request.seat(i)))
+                        .toList(),
+                Request.Seat::pending);
+    }
+
+    public void onPropose(int sender, Batch batch) {
+        voter.receive(sender, batch);
+    }
+
+    public void onVoted(int sender, LaneMessage.Voted voted) {
+        if (owner != null) {
+            owner.lane().onVote(sender, voted);
+        }
+    }
+
+    public void onHave(int sender, LaneMessage.Have have) {
+        if (allowances.spend(sender, have.heights().size())) {
+            fetcher.onHave(sender, have);
+        }
+    }
+
+    public void onBatches(int sender, LaneMessage.Batches reply) {
+        if (reply.batches().size() == 1 && isPromised(reply.batches().getFirst().header())) {
+            voter.receive(sender, reply.batches().getFirst());
+        }
+        fetcher.onBatches(sender, reply);
+    }
+
+    /** Takes whichever of a peer's certificates are news, and says whether the peer was in order. */
+    public boolean absorb(int sender, List<CertifiedHeader> tips) {
+        if (!allowances.spend(sender, tips.size())) {
+            return false;
+        }
+        if (!replica.absorb(tips)) {
+            allowances.exhaust(sender);
+            return false;
+        }
+        checkIfEnded();
+        return true;
+    }
+
+    /** The highest certificate held in each lane, in lane order. */
+    public List<CertifiedHeader> tips() {
+        return replica.tips();
+    }
+
+    /** The headers above the tips that this process may have voted for. */
+    public List<SignedHeader> promises() {
+        return replica.lanes().stream()
+                .flatMap(lane -> lane.promises().stream())
+                .toList();
+    }
+
+    /** Recovery: takes and stores a peer's certificates, and comes to owe the batches under them. */
+    public void inheritTips(List<CertifiedHeader> tips) {
+        if (replica.absorb(tips)) {
+            for (Lane lane : replica.lanes()) {
+                Integer before = owed.put(lane.id(), lane.height());
+                if (before == null || before < lane.height()) {
+                    lane.best().ifPresent(replica.disk()::put);
+                }
+            }
+        }
+    }
+
+    /** Recovery, after all tips: counts a peer's votes in flight as this process's own, and asks for their batches. */
+    public void inheritPromises(int peer, List<SignedHeader> promises) {
+        replica.inherit(promises);
+        for (SignedHeader promise : promises) {
+            BatchHeader header = promise.header();
+            if (isPromised(header) && !replica.lane(header.lane()).holdsLoose(header.digest())) {
+                int number = header.number();
+                self.send(
+                        peer, new LaneMessage.Fetch(replica.auction(), header.lane(), number, header.digest(), number));
+            }
+        }
+    }
+
+    /** Whether every batch under the inherited tips is held, or is past the cut. */
+    public boolean refilled() {
+        return replica.lanes().stream()
+                .allMatch(lane -> lane.held() >= Math.min(owed.getOrDefault(lane.id(), 0), lane.goal()));
+    }
+
+    /** Called about ten times a second once recovery has ended. */
+    public void tick() {
+        if (owner != null && !ended) {
+            owner.lane().tick();
+        }
+        if (!replica.isCut() && ++ticks % TICKS_PER_COMPARISON == 0) {
+            fetcher.compare();
+        }
+        fetcher.advance();
+        checker.advance();
+    }
+
+    /** Bidding is over here, by the seal or a cancellation. */
+    public void end(Reason reason) {
+        ended = true;
+        if (owner != null) {
+            owner.lane().refuseWaiting(reason);
+            self.host().after(GRACE, owner.lane()::release);
+        }
+        checker.advance();
+    }
+
+    /** This shard's cut is in the log. */
+    public void cut(Cut cut) {
+        if (!replica.isCut()) {
+            replica.cut(cut);
+            checker.restamp();
+            fetcher.advance();
+            checker.advance();
+        }
+    }
+
+    private boolean isPromised(BatchHeader header) {
+        return replica.find(header.lane())
+                .filter(lane -> lane.promised(header.digest()))
+                .isPresent();
+    }
+
+    private void checkIfEnded() {
+        if (ended) {
+            checker.advance();
+        }
+    }
+
+    private void file(CheckedBatch checked) {
+        Bidders bidders = auction.get().bidders();
+        Entries entries = checked.batch().entries();
+        checked.wellSigned().stream().forEach(i -> {
+            int account = bidders.number(entries.key(i));
+            if (account >= 0) {
+                book.file(checked.slot(i), account, checked.batch().header(), entries, i);
+            }
+        });
+    }
+}

@@ -1,0 +1,203 @@
+package gavel.core.lane;
+
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.quorum.Ballot;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lane that this boot of this process owns. One batch is out for votes at a time; its certificate rides on the
+ * next, and that one's certificate is the receipt for the first. Nothing here is stored: a restart opens a new lane.
+ */
+final class OwnLane {
+    /** Each round costs every voter a certificate check, so a fast network must not spin them faster than this. */
+    private static final long ROUND_NS = Duration.ofMillis(25).toNanos();
+
+    private static final long RESEND_NS = Duration.ofMillis(150).toNanos();
+    private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
+
+    /** How much of a batch bulk senders may fill. It keeps everyone else's rounds short. */
+    private static final int BULK_PER_BATCH = 512;
+
+    private record Waiting(Digest slot, Entries entry, List<Request.Seat> seats) {}
+
+    private record Round(Batch batch, MerkleTree tree, List<Waiting> members, Ballot ballot, long startNs) {}
+
+    private final Self self;
+    private final Replica replica;
+    private final LaneId id;
+    private final Map<Digest, Waiting> unanswered = new LinkedHashMap<>();
+    private final Queue<Waiting> ordinary = new ArrayDeque<>();
+    private final Queue<Waiting> bulk = new ArrayDeque<>();
+    private @Nullable Round voting;
+    private @Nullable Round certified;
+    private @Nullable CertifiedHeader last;
+    private long sentNs;
+    private long resendAfterNs;
+    private boolean timerSet;
+    private int taken;
+
+    OwnLane(Self self, Replica replica) {
+        this.self = self;
+        this.replica = replica;
+        this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
+    }
+
+    /** Why this lane should take no more for now. */
+    Optional<Reason> obstacle(boolean inBulk) {
+        if (isStalled()) {
+            return Optional.of(Reason.NO_QUORUM);
+        }
+        boolean full = (inBulk ? bulk : ordinary).size() >= Limits.WAITING_ENTRIES || !replica.hasRoom(id, taken + 1);
+        return full ? Optional.of(Reason.BUSY) : Optional.empty();
+    }
+
+    /** Seats a repeat of an entry that is already on its way, if it is. */
+    boolean join(Digest slot, Request.Seat seat) {
+        Waiting waiting = unanswered.get(slot);
+        if (waiting == null) {
+            return false;
+        }
+        if (waiting.seats().size() < Request.MAX_REPEATS) {
+            waiting.seats().add(seat);
+        } else {
+            seat.pending();
+        }
+        return true;
+    }
+
+    void add(Digest slot, Entries entry, boolean inBulk, Request.Seat seat) {
+        Waiting waiting = new Waiting(slot, entry, new ArrayList<>(List.of(seat)));
+        unanswered.put(slot, waiting);
+        (inBulk ? bulk : ordinary).add(waiting);
+        taken++;
+    }
+
+    /** Starts the next round, if there is something to carry and the last one has ended. */
+    void advance() {
+        boolean owesReceipts = certified != null && !certified.members().isEmpty();
+        if (voting != null || timerSet || (!owesReceipts && ordinary.isEmpty() && bulk.isEmpty())) {
+            return;
+        }
+        long earlyNs = certified == null
+                ? 0
+                : certified.startNs() + ROUND_NS - self.host().monotonicNs();
+        if (earlyNs <= 0) {
+            propose();
+            return;
+        }
+        timerSet = true;
+        self.host().after(Duration.ofNanos(earlyNs), () -> {
+            timerSet = false;
+            advance();
+        });
+    }
+
+    void onVote(int sender, LaneMessage.Voted voted) {
+        Round round = voting;
+        if (round != null && round.ballot().statement().equals(voted.batch())) {
+            round.ballot()
+                    .add(sender, voted.vote())
+                    .ifPresent(certificate ->
+                            finish(round, new CertifiedHeader(round.batch().header(), certificate)));
+        }
+    }
+
+    /** Asks again for missing votes, and lets clients go elsewhere if they are long in coming. */
+    void tick() {
+        Round round = voting;
+        if (round == null || self.host().monotonicNs() - sentNs < resendAfterNs) {
+            return;
+        }
+        List<Peer> silent = self.shardPeers().stream()
+                .filter(peer -> self.liveness().alive(peer.validator()))
+                .filter(peer -> round.ballot().awaits(peer.validator(), self.boots()))
+                .toList();
+        self.host().send(silent, new LaneMessage.Propose(round.batch()));
+        sentNs = self.host().monotonicNs();
+        resendAfterNs = Math.min(2 * resendAfterNs, STALLED_NS);
+        if (isStalled()) {
+            release();
+        }
+    }
+
+    /** Refuses what has not left this process. What has may still get its receipt. */
+    void refuseWaiting(Reason reason) {
+        for (Queue<Waiting> queue : List.of(ordinary, bulk)) {
+            queue.forEach(waiting -> {
+                unanswered.remove(waiting.slot());
+                waiting.seats().forEach(seat -> seat.refuse(reason));
+            });
+            queue.clear();
+        }
+    }
+
+    /** Tells every waiting client that there is no receipt yet. The entries stay in the lane. */
+    void release() {
+        for (Waiting waiting : unanswered.values()) {
+            waiting.seats().forEach(Request.Seat::pending);
+            waiting.seats().clear();
+        }
+    }
+
+    private boolean isStalled() {
+        return voting != null && self.host().monotonicNs() - voting.startNs() >= STALLED_NS;
+    }
+
+    private void propose() {
+        List<Waiting> members = new ArrayList<>();
+        move(ordinary, members, BatchHeader.MAX_ENTRIES - Math.min(bulk.size(), BULK_PER_BATCH));
+        move(bulk, members, BULK_PER_BATCH);
+        Entries entries = Entries.concat(members.stream().map(Waiting::entry).toList());
+        MerkleTree tree = entries.tree();
+        Batch.Place place = new Batch.Place(replica.auction(), self.shard(), id);
+        Batch batch = Batch.next(self.cluster(), place, Optional.ofNullable(last), entries, tree, self.identity());
+        sentNs = self.host().monotonicNs();
+        resendAfterNs = RESEND_NS;
+        Ballot ballot = new Ballot(self.cluster(), self.shard(), batch.header().digest());
+        voting = new Round(batch, tree, members, ballot, sentNs);
+        self.broadcast(new LaneMessage.Propose(batch));
+    }
+
+    private void finish(Round round, CertifiedHeader certificate) {
+        Round receipted = certified;
+        voting = null;
+        certified = round;
+        last = certificate;
+        replica.certify(certificate);
+        advance();
+        if (receipted == null) {
+            return;
+        }
+        for (int i = 0; i < receipted.members().size(); i++) {
+            Waiting waiting = receipted.members().get(i);
+            Receipt receipt = new Receipt(certificate, receipted.tree().path(i));
+            unanswered.remove(waiting.slot());
+            waiting.seats().forEach(seat -> seat.acknowledge(receipt));
+        }
+    }
+
+    private static void move(Queue<Waiting> from, List<Waiting> to, int most) {
+        for (int moved = 0; moved < most && !from.isEmpty(); moved++) {
+            to.add(from.remove());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package gavel.core.lane;
+
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Receipt;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A client's question about several entries, which is answered when each of them has been. */
+public final class Request {
+    /** How many requests may wait on one entry. */
+    static final int MAX_REPEATS = 8;
+
+    private static final Answers.Answer PENDING = new Answers.Pending();
+    private static final int RETRY_AFTER_MS = 100;
+
+    /** One entry's place in a request. It is answered exactly once. */
+    record Seat(Request request, int index) {
+        void acknowledge(Receipt receipt) {
+            request.answer(index, new Answers.Acknowledged(request.position(receipt.next()), receipt.path()));
+        }
+
+        void refuse(Reason reason) {
+            request.answer(index, refusal(reason));
+        }
+
+        void pending() {
+            request.answer(index, PENDING);
+        }
+    }
+
+    private final List<CertifiedHeader> certificates = new ArrayList<>();
+    private final List<Answers.Answer> answers;
+    private final Consumer<Answers> reply;
+    private int unanswered;
+
+    Request(int count, Consumer<Answers> reply) {
+        this.answers = new ArrayList<>(Collections.nCopies(count, PENDING));
+        this.reply = reply;
+        this.unanswered = count;
+        replyIfDone();
+    }
+
+    public static Answers.Answer refusal(Reason reason) {
+        return new Answers.Refused(reason, reason.isAboutValidator() ? RETRY_AFTER_MS : 0);
+    }
+
+    Seat seat(int index) {
+        return new Seat(this, index);
+    }
+
+    private int position(CertifiedHeader certificate) {
+        for (int i = certificates.size() - 1; i >= 0; i--) {
+            if (certificates.get(i).header().equals(certificate.header())) {
+                return i;
+            }
+        }
+        certificates.add(certificate);
+        return certificates.size() - 1;
+    }
+
+    private void answer(int index, Answers.Answer answer) {
+        answers.set(index, answer);
+        unanswered--;
+        replyIfDone();
+    }
+
+    private void replyIfDone() {
+        if (unanswered == 0) {
+            reply.accept(new Answers(certificates, answers));
+        }
+    }
+}

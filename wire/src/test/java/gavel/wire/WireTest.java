@@ -1,0 +1,76 @@
+package gavel.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+public class WireTest {
+    public enum Colour {
+        RED,
+        GREEN
+    }
+
+    public sealed interface Shape {}
+
+    @Tag(7)
+    public record Dot(boolean filled, Colour colour) implements Shape {}
+
+    @Tag(9)
+    public record Line(int length, String name, List<Long> marks, Optional<Integer> width) implements Shape {
+        public Line {
+            if (length < 0) {
+                throw new IllegalArgumentException("a negative length");
+            }
+        }
+    }
+
+    private static final Line LINE = new Line(1, "é", List.of(2L), Optional.of(3));
+
+    @Test
+    void aRecordIsItsTagAndItsComponentsInOrder() {
+        byte[] bytes = Wire.encode(Shape.class, LINE);
+        assertThat(HexFormat.of().formatHex(bytes))
+                .isEqualTo("09" + "00000001" + "00000002c3a9" + "000000010000000000000002" + "0100000003");
+        assertThat(Wire.decode(Shape.class, bytes)).isEqualTo(LINE);
+    }
+
+    @Test
+    void everyTruncationIsRefused() {
+        byte[] bytes = Wire.encode(Shape.class, LINE);
+        for (int length = 0; length < bytes.length; length++) {
+            byte[] cut = Arrays.copyOf(bytes, length);
+            assertThatThrownBy(() -> Wire.decode(Shape.class, cut)).isInstanceOf(MalformedException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "08, has tag 8",
+        "070200, byte 2",
+        "070102, byte 2",
+        "07010100, 1 bytes follow",
+        "09000000017fffffff, a count of 2147483647",
+        "0900000001ffffffff, a count of -1",
+        "090000000100000001ff0000000000, not UTF-8",
+        "09ffffffff000000000000000000, a negative length",
+    })
+    void whatIsNotCanonicalIsRefusedWithItsCause(String hex, String cause) {
+        assertThatThrownBy(() -> Wire.decode(Shape.class, HexFormat.of().parseHex(hex)))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void hashesKeepDomainsAndBoundariesApart() {
+        Domain domain = new Domain("a");
+        assertThat(domain.hash("bc", "d")).isNotEqualTo(domain.hash("b", "cd"));
+        assertThat(domain.hashRaw(new byte[] {'b'}, 0, 1)).isNotEqualTo(new Domain("ab").hashRaw(new byte[0], 0, 0));
+    }
+}
