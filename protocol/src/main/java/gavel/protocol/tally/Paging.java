@@ -3,16 +3,17 @@ package gavel.protocol.tally;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One shard's rows, grouped by lot and cut into pages. A page's <em>leaf</em> is its place among all. Immutable. */
 public final class Paging {
     /** A page as {@link Wire} encodes it, and its hash. */
     public record Encoded(byte[] bytes, Digest digest) {}
 
-    private static final int HEADER_BYTES = 5 * Integer.BYTES;
+    /** No row comes near 256 bytes, whatever its account's name. */
+    private static final int MAX_PAGE_BYTES = Page.ROWS * 256;
 
     private final Standings standings;
 
@@ -47,13 +48,14 @@ public final class Paging {
 
     /** Encodes and hashes one of {@code parts} equal runs of the pages. Any number of threads may each do one. */
     public List<Encoded> encode(int part, int parts) {
-        Run run = new Run((int) ((long) part * leaves() / parts), (int) ((part + 1L) * leaves() / parts));
-        for (int position = 0; position < standings.size(); position++) {
-            if (standings.counts(position)) {
-                run.offer(position);
-            }
+        List<Encoded> pages = new ArrayList<>();
+        ByteBuffer scratch = ByteBuffer.allocate(MAX_PAGE_BYTES);
+        long end = (part + 1L) * leaves() / parts;
+        for (int leaf = (int) ((long) part * leaves() / parts); leaf < end; leaf++) {
+            byte[] bytes = encode(leaf, scratch.clear());
+            pages.add(new Encoded(bytes, Page.digest(bytes)));
         }
-        return run.finish();
+        return pages;
     }
 
     Standings standings() {
@@ -95,68 +97,17 @@ public final class Paging {
         return Arrays.copyOfRange(positions, from, Math.min(from + Page.ROWS, firstRows[lot + 1]));
     }
 
-    /**
-     * Fills a run of pages from the rows in rank order, with one page open for each lot. Fetching each page's rows in
-     * turn would be simpler, but misses the cache several times for every row.
-     */
-    private final class Run {
-        private final int from;
-        private final Encoded[] pages;
-        private final int[] seen = new int[lots()];
-        private final @Nullable ByteBuffer[] open = new ByteBuffer[lots()];
-        private final int longestRow = standings.longestRow();
-
-        Run(int from, int to) {
-            this.from = from;
-            this.pages = new Encoded[to - from];
+    private byte[] encode(int leaf, ByteBuffer out) {
+        int lot = lotOf(leaf);
+        int[] rows = positions(leaf);
+        out.putInt(standings.shard())
+                .putInt(lot)
+                .putInt(leaf - firstLeaves[lot])
+                .putInt(rows(lot))
+                .putInt(rows.length);
+        for (int position : rows) {
+            standings.encodeRow(position, out);
         }
-
-        void offer(int position) {
-            int lot = standings.lot(position);
-            int row = seen[lot]++;
-            int number = row / Page.ROWS;
-            int at = firstLeaves[lot] + number - from;
-            if (at < 0 || at >= pages.length) {
-                return;
-            }
-            ByteBuffer page = open[lot];
-            if (page == null || row % Page.ROWS == 0) {
-                page = begin(lot, number);
-            }
-            standings.encodeRow(position, page);
-            if (seen[lot] % Page.ROWS == 0 || seen[lot] == rows(lot)) {
-                pages[at] = end(page);
-            }
-        }
-
-        List<Encoded> finish() {
-            for (int at = 0; at < pages.length; at++) {
-                int lot = lotOf(from + at);
-                if (rows(lot) == 0) {
-                    pages[at] = end(begin(lot, 0));
-                }
-            }
-            return List.of(pages);
-        }
-
-        private ByteBuffer begin(int lot, int number) {
-            ByteBuffer page = open[lot];
-            if (page == null) {
-                page = ByteBuffer.allocate(HEADER_BYTES + Math.min(Page.ROWS, rows(lot)) * longestRow);
-                open[lot] = page;
-            }
-            int count = Math.min(Page.ROWS, rows(lot) - number * Page.ROWS);
-            return page.clear()
-                    .putInt(standings.shard())
-                    .putInt(lot)
-                    .putInt(number)
-                    .putInt(rows(lot))
-                    .putInt(count);
-        }
-
-        private static Encoded end(ByteBuffer page) {
-            byte[] bytes = Arrays.copyOf(page.array(), page.position());
-            return new Encoded(bytes, Page.digest(bytes));
-        }
+        return Arrays.copyOf(out.array(), out.position());
     }
 }

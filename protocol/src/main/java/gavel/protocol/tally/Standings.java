@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.SlotTable;
@@ -36,10 +37,7 @@ import java.util.function.Function;
 public final class Standings {
     private static final int NOBODY = -1;
     private static final int POSITION = 0;
-
-    /** An encoded row that names a slot, less its account. */
-    private static final int ROW_BYTES = 102;
-
+    private static final int ACCOUNT = 0;
     private static final byte[] NO_NAME = Wire.encode("");
     private static final Standing[] STANDINGS = Standing.values();
     private static final byte SPARE_COPY = -1;
@@ -53,6 +51,7 @@ public final class Standings {
     private final List<CheckedBatch> batches;
     private final int[] batchStarts;
     private final SlotTable slots;
+    private final SlotTable keys;
     private final byte[][] encodedNames;
     private final byte[][] encodedRanks;
 
@@ -84,13 +83,13 @@ public final class Standings {
         }
         int size = batchStarts[batches.size()];
         this.slots = new SlotTable(1, salt);
+        this.keys = new SlotTable(1, salt);
         this.batchOf = new int[size];
         this.accounts = new int[size];
         this.lots = new int[size];
         this.depositCents = new long[size];
         this.standings = new byte[size];
         this.encodedNames = new byte[bidders.count()][];
-        Arrays.setAll(encodedNames, account -> Wire.encode(bidders.name(account)));
         this.encodedRanks = new byte[batches.size()][];
         for (int batch = 0; batch < batches.size(); batch++) {
             read(batch);
@@ -104,15 +103,6 @@ public final class Standings {
     /** How many entries the cut has, spare copies included. */
     int size() {
         return standings.length;
-    }
-
-    /** The most that {@link #encodeRow} writes. */
-    int longestRow() {
-        return ROW_BYTES
-                + Arrays.stream(encodedNames)
-                        .mapToInt(name -> name.length)
-                        .max()
-                        .orElse(NO_NAME.length);
     }
 
     int shard() {
@@ -156,7 +146,7 @@ public final class Standings {
                 standing(position));
     }
 
-    /** Writes the {@link Wire} encoding of {@link #row} with no object made, which is several times quicker. */
+    /** Writes the {@link Wire} encoding of {@link #row} with no object made, which takes half the time. */
     void encodeRow(int position, ByteBuffer out) {
         byte[] rank = encodedRanks[batchOf[position]];
         out.put(batches.get(batchOf[position]).slots(), index(position) * Digest.SIZE, Digest.SIZE)
@@ -201,13 +191,27 @@ public final class Standings {
             }
         }
         for (int index = 0; index < entries.count(); index++) {
-            int account = bidders.number(entries.key(index));
-            boolean known = account >= 0 && bidders.shard(account) == shard;
-            accounts[start + index] = known ? account : NOBODY;
+            int account = account(entries.key(index));
+            accounts[start + index] = account;
             // A well-signed entry is void until its turn at the funds says otherwise.
-            boolean wellSigned = known && checked.wellSigned().get(index);
+            boolean wellSigned = account != NOBODY && checked.wellSigned().get(index);
             set(start + index, wellSigned ? Standing.VOID : Standing.BAD_SIGNATURE);
         }
+    }
+
+    /** The ledger's own lookup follows five pointers, so each key is put to it once. */
+    private int account(VerifyingKey key) {
+        int seen = keys.size();
+        int number = keys.add(new Digest(key.w0(), key.w1(), key.w2(), key.w3()));
+        if (number == seen) {
+            int account = bidders.number(key);
+            boolean known = account >= 0 && bidders.shard(account) == shard;
+            keys.set(number, ACCOUNT, known ? account : NOBODY);
+            if (known) {
+                encodedNames[account] = Wire.encode(bidders.name(account));
+            }
+        }
+        return (int) keys.get(number, ACCOUNT);
     }
 
     /** Leaves the entry's slot counted at the right copy so far. */
