@@ -7,7 +7,13 @@ import gavel.wire.Tag;
  * 130-159 tallies. Any field may be a lie, so a handler checks every index and size before it uses it.
  */
 public sealed interface Message
-        permits Message.Heartbeat, OpeningMessage, RecoveryMessage, LaneMessage, TallyMessage, ResultMessage {
+        permits Message.Heartbeat,
+                OpeningMessage,
+                RecoveryMessage,
+                LaneMessage,
+                LogMessage,
+                TallyMessage,
+                ResultMessage {
     /** No encoded message is longer. */
     int MAX_BYTES = 32 << 20;
 

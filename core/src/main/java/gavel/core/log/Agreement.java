@@ -1,0 +1,278 @@
+package gavel.core.log;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.LogMessage;
+import gavel.core.message.LogMessage.Propose;
+import gavel.core.message.LogMessage.Voted;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Body;
+import gavel.protocol.log.Chain;
+import gavel.protocol.log.Commit;
+import gavel.protocol.log.Lock;
+import gavel.protocol.log.Phase;
+import gavel.protocol.log.ViewProof;
+import gavel.wire.Digest;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses one block at a time, in three message delays: a proposal, and two rounds of votes from all to all.
+ *
+ * <ol>
+ *   <li>A process votes PREPARE once in a round, for its leader's block, unless it is locked on another.
+ *   <li>A quorum of those is a lock. A process that holds one from its present view votes COMMIT.
+ *   <li>A quorum of those commits the block.
+ * </ol>
+ *
+ * <p>Two quorums share an honest process. So a view has one lock at a height, and after a commit every later lock is
+ * for the same block. Votes are not stored: a restart is barred from the rounds that it may have voted in, which it
+ * finds from the view and the commit that were synced, here and by its peers, before any such vote left.
+ */
+final class Agreement {
+    /** What this process has done for one height in one view. */
+    private static final class Round {
+        final long view;
+        final long height;
+        final Map<Phase, BlockHeader> votes = new TreeMap<>();
+
+        /** The leader's first proposal. Any other is a lie. */
+        @Nullable
+        BlockHeader proposed;
+
+        boolean judged;
+        boolean leading;
+
+        Round(long view, long height) {
+            this.view = view;
+            this.height = height;
+        }
+    }
+
+    private final Self self;
+    private final Chain chain;
+    private final Proofs proofs;
+    private final Links links;
+    private final Pool pool;
+    private final Views views;
+    private final Consumer<Block> apply;
+    private final Candidates candidates;
+    private final Ballots ballots;
+    private final Timing.Pace resend;
+
+    /** Each leader's latest proposal, until its round comes. */
+    private final Map<Integer, Propose> proposals = new TreeMap<>();
+
+    private Round round;
+
+    Agreement(Self self, Chain chain, Proofs proofs, Links links, Pool pool, Consumer<Block> apply) {
+        this.self = self;
+        this.chain = chain;
+        this.proofs = proofs;
+        this.links = links;
+        this.pool = pool;
+        this.views = new Views(self, proofs, links, pool);
+        this.apply = apply;
+        this.round = new Round(proofs.view(), chain.height() + 1);
+        this.candidates = new Candidates(self, round.height);
+        this.ballots = new Ballots(self.cluster());
+        this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
+    }
+
+    void onPropose(int sender, Propose proposal) {
+        if (sender != Views.leader(self.cluster(), proposal.view())
+                || proposal.header().height() < round.height) {
+            return;
+        }
+        proposal.lock().ifPresent(proofs::check);
+        proposals.merge(sender, proposal, (held, fresh) -> supersedes(fresh, held) ? fresh : held);
+    }
+
+    void onVoted(int sender, Voted voted) {
+        BlockHeader header = voted.header();
+        if (header.height() > proofs.height()) {
+            ballots.add(sender, voted.phase().statement(voted.view(), header), voted.vote())
+                    .ifPresent(certificate -> {
+                        switch (voted.phase()) {
+                            case PREPARE -> proofs.learn(new Lock(voted.view(), header, certificate));
+                            case COMMIT -> proofs.learn(new Commit(voted.view(), header, certificate));
+                        }
+                    });
+        }
+    }
+
+    void onWish(int sender, ViewProof.Wish wish) {
+        views.onWish(sender, wish);
+    }
+
+    void onFetchBody(Peer from, Digest digest) {
+        candidates.get(digest).ifPresent(body -> self.send(from, new LogMessage.FetchedBody(body)));
+    }
+
+    void onBody(Peer from, Body body) {
+        missingBody().ifPresent(header -> candidates.check(from, header, body, this::advance));
+    }
+
+    /** Call it whenever the chain has moved, by whatever means. */
+    void onBlock() {
+        views.onBlock();
+        candidates.moveTo(chain.height() + 1);
+        proposals.values().removeIf(proposal -> proposal.header().height() <= chain.height());
+        enter(new Round(round.view, chain.height() + 1));
+    }
+
+    void advance() {
+        Optional<Commit> commit = proofs.state().commit().filter(known -> known.height() == round.height);
+        commit.flatMap(known -> candidates.get(known.header().commands()))
+                .ifPresent(body -> apply.accept(new Block(commit.orElseThrow(), body)));
+        if (round.view != proofs.view()) {
+            enter(new Round(proofs.view(), round.height));
+            views.onEntered();
+            links.announce();
+            pool.onNewView();
+        }
+        readProposal();
+        if (mayVote()) {
+            lead();
+            prepare();
+            proofs.lock()
+                    .filter(lock -> lock.view() == round.view)
+                    .ifPresent(lock -> vote(Phase.COMMIT, lock.header()));
+        }
+    }
+
+    void tick() {
+        advance();
+        views.tick();
+        if (!resend.due()) {
+            return;
+        }
+        missingBody()
+                .ifPresent(header -> self.send(
+                        self.liveness().nextOther(), new LogMessage.FetchBody(header.height(), header.commands())));
+        if (mayVote()) {
+            if (round.leading && round.proposed != null) {
+                self.broadcast(new Propose(round.view, round.proposed, proofs.lock(), Optional.empty()));
+            }
+            round.votes.forEach(this::send);
+        }
+    }
+
+    private void enter(Round next) {
+        round = next;
+        resend.restart();
+    }
+
+    /** A process that knows of a later height does not vote at this one: it may have forgotten a lock here. */
+    private boolean mayVote() {
+        return proofs.height() + 1 == round.height
+                && proofs.lock().map(Lock::height).orElse(round.height) == round.height
+                && links.mayVote(self.validator(), round.view);
+    }
+
+    private void lead() {
+        if (round.leading || views.leader() != self.validator() || !views.locksAreIn()) {
+            return;
+        }
+        if (proofs.lock().isPresent()) {
+            BlockHeader locked = proofs.lock().get().header();
+            candidates.get(locked.commands()).ifPresent(body -> propose(locked, body));
+            return;
+        }
+        Round asked = round;
+        pool.body().ifPresent(body -> {
+            asked.leading = true;
+            self.host().work(Host.Priority.URGENT, body::digest, digest -> {
+                asked.leading = false;
+                if (asked.equals(round) && mayVote() && proofs.lock().isEmpty()) {
+                    candidates.add(digest, body);
+                    propose(chain.next(body, digest).orElseThrow(), body);
+                }
+                advance();
+            });
+        });
+    }
+
+    private void propose(BlockHeader header, Body body) {
+        round.leading = true;
+        round.proposed = header;
+        resend.restart();
+        self.broadcast(new Propose(round.view, header, proofs.lock(), Optional.of(body)));
+    }
+
+    /** A process that may not vote reads it too, so that it has the body when the commit comes. */
+    private void readProposal() {
+        int leader = views.leader();
+        Propose proposal = proposals.get(leader);
+        if (proposal == null
+                || proposal.view() != round.view
+                || proposal.header().height() != round.height) {
+            return;
+        }
+        BlockHeader header = proposal.header();
+        if (round.proposed == null) {
+            round.proposed = header;
+            resend.restart();
+        }
+        if (proposal.body().isEmpty()
+                || !header.equals(round.proposed)
+                || candidates.get(header.commands()).isPresent()
+                || candidates.check(new Peer(leader, 0), header, proposal.body().get(), this::advance)) {
+            proposals.remove(leader);
+        }
+    }
+
+    private void prepare() {
+        BlockHeader header = round.proposed;
+        if (header == null
+                || round.judged
+                || proofs.lock().filter(lock -> !lock.header().equals(header)).isPresent()) {
+            return;
+        }
+        candidates.get(header.commands()).ifPresent(body -> {
+            round.judged = true;
+            if (chain.next(body, header.commands()).equals(Optional.of(header))) {
+                vote(Phase.PREPARE, header);
+            }
+        });
+    }
+
+    private void vote(Phase phase, BlockHeader header) {
+        if (round.votes.putIfAbsent(phase, header) == null) {
+            resend.restart();
+            send(phase, header);
+        }
+    }
+
+    /** A repeat is signed anew, since a vote that does not know of a peer's latest boot may no longer count. */
+    private void send(Phase phase, BlockHeader header) {
+        Voted voted = new Voted(phase, round.view, header, self.vote(phase.statement(round.view, header)));
+        self.store().afterSync(() -> self.broadcast(voted));
+    }
+
+    /** The header that matters most at this height, if its body is not here. */
+    private Optional<BlockHeader> missingBody() {
+        return Stream.of(
+                        proofs.state().commit().map(Commit::header),
+                        proofs.lock().map(Lock::header),
+                        Optional.ofNullable(round.proposed))
+                .flatMap(Optional::stream)
+                .filter(header -> header.height() == round.height)
+                .findFirst()
+                .filter(header -> candidates.get(header.commands()).isEmpty());
+    }
+
+    private static boolean supersedes(Propose fresh, Propose held) {
+        int order = Comparator.comparingLong(Propose::view)
+                .thenComparingLong(proposal -> proposal.header().height())
+                .compare(fresh, held);
+        return order > 0 || (order == 0 && held.body().isEmpty());
+    }
+}

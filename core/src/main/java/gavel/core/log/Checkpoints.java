@@ -1,0 +1,107 @@
+package gavel.core.log;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.LogMessage;
+import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.ledger.Snapshot;
+import gavel.protocol.log.Chain;
+import gavel.protocol.quorum.Ballot;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Checks;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Writes the ledger's checkpoints and gets each one certified. That happens beside the log and on a worker, so that
+ * hashing every account never delays a block. Every honest process computes the same checkpoint, so a vote for one
+ * promises nothing and needs no fsync.
+ */
+final class Checkpoints {
+    /** Only a process that is catching up has more than one waiting, and it needs only the latest. */
+    private static final int MAX_WAITING = 4;
+
+    private record Encoded(Checkpoint checkpoint, List<byte[]> pages) {}
+
+    private final Self self;
+    private final LogArchive archive;
+    private final NavigableMap<Long, Ballot> waiting = new TreeMap<>();
+    private final Timing.Pace resend;
+
+    Checkpoints(Self self, LogArchive archive) {
+        this.self = self;
+        this.archive = archive;
+        this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
+    }
+
+    /** Call it when the chain stands at a checkpoint. */
+    void make(Chain chain) {
+        if (archive.checkpoint(chain.height()).isPresent()) {
+            return;
+        }
+        Snapshot snapshot = chain.ledger().snapshot();
+        Digest block = chain.tip();
+        self.host().work(Host.Priority.BACKGROUND, () -> encode(snapshot, block), this::store);
+    }
+
+    void tick() {
+        if (!waiting.isEmpty() && resend.due()) {
+            waiting.forEach(this::vouch);
+        }
+    }
+
+    void onVouch(Peer from, LogMessage.Vouch vouch) {
+        Ballot ballot = waiting.get(vouch.height());
+        if (ballot == null) {
+            archive.checkpoint(vouch.height())
+                    .ifPresent(known -> self.send(from, new LogMessage.Vouched(vouch.height(), known.certificate())));
+        } else if (from.shard() == 0) {
+            vouch.vote()
+                    .flatMap(vote -> ballot.add(from.validator(), vote))
+                    .ifPresent(certificate -> certified(vouch.height(), certificate));
+        }
+    }
+
+    void onVouched(LogMessage.Vouched vouched) {
+        Ballot ballot = waiting.get(vouched.height());
+        if (ballot != null && Checks.certifies(self.cluster(), 0, ballot.statement(), vouched.certificate())) {
+            certified(vouched.height(), vouched.certificate());
+        }
+    }
+
+    private static Encoded encode(Snapshot snapshot, Digest block) {
+        List<byte[]> pages = snapshot.pages();
+        return new Encoded(Checkpoint.of(snapshot, block, pages), pages);
+    }
+
+    private void store(Encoded encoded) {
+        Checkpoint checkpoint = encoded.checkpoint();
+        archive.put(checkpoint, encoded.pages());
+        Ballot ballot = new Ballot(self.cluster(), 0, checkpoint.statement());
+        waiting.put(checkpoint.height(), ballot);
+        if (waiting.size() > MAX_WAITING) {
+            waiting.pollFirstEntry();
+        }
+        vouch(checkpoint.height(), ballot);
+    }
+
+    private void vouch(long height, Ballot ballot) {
+        boolean votes = self.shard() == 0 && self.active();
+        var vouch = new LogMessage.Vouch(height, votes ? Optional.of(self.vote(ballot.statement())) : Optional.empty());
+        if (self.shard() == 0) {
+            self.broadcast(vouch);
+        } else {
+            self.send(new Peer(self.validator(), 0), vouch);
+            self.send(self.liveness().nextOther(), vouch);
+        }
+    }
+
+    private void certified(long height, Certificate certificate) {
+        waiting.remove(height);
+        archive.put(height, certificate);
+    }
+}

@@ -1,0 +1,206 @@
+package gavel.core.log;
+
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.LogMessage;
+import gavel.core.message.LogMessage.Bar;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.Body;
+import gavel.protocol.log.Commit;
+import gavel.protocol.log.LogState;
+import gavel.protocol.log.OrderReply;
+import gavel.protocol.log.ViewProof;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One process's part in the control log. The first shard agrees on blocks, and every process applies them. */
+public final class ControlLog {
+    private final Self self;
+    private final Runnable onChange;
+    private final LogArchive archive;
+    private final Checkpoints checkpoints;
+    private final Replica replica;
+    private final Proofs proofs;
+    private final Links links;
+    private final CatchUp catchUp;
+    private final SnapshotJoin join;
+    private final Pool pool;
+    private final OrderDesk orders;
+    private final Optional<Agreement> agreement;
+    private long adoptedHeight;
+    private long adoptedView;
+    private boolean advanceDue;
+
+    /**
+     * Loads the ledger from the store, and from then on follows the log and serves its peers.
+     *
+     * @param onChange runs after each block, and after a jump to a snapshot
+     */
+    public ControlLog(Self self, Runnable onChange) {
+        this.self = self;
+        this.onChange = onChange;
+        this.archive = new LogArchive(self.store());
+        this.checkpoints = new Checkpoints(self, archive);
+        this.replica = new Replica(self, archive, checkpoints);
+        this.proofs = new Proofs(self);
+        this.links = new Links(self, replica, proofs);
+        this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
+        this.join = new SnapshotJoin(self, replica, this::joined);
+        this.pool = new Pool(self, replica.ledger(), this::leader, this::advanceSoon);
+        this.orders = new OrderDesk(self, replica.ledger(), archive, pool);
+        this.agreement = self.shard() == 0
+                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, this::apply))
+                : Optional.empty();
+        adopt(List.of());
+        self.repeat(Timing.TICK, this::tick);
+    }
+
+    public Ledger ledger() {
+        return replica.ledger();
+    }
+
+    public LogArchive archive() {
+        return archive;
+    }
+
+    /** The present view or, outside the first shard, that of the latest block. */
+    public long view() {
+        return Math.max(
+                proofs.view(),
+                self.shard() == 0
+                        ? 0
+                        : proofs.state().commit().map(Commit::view).orElse(0L));
+    }
+
+    public int leader() {
+        return Views.leader(self.cluster(), view());
+    }
+
+    /** Gets a command logged, unless the ledger ceases to want it first. Repeating it is cheap. */
+    public void submit(Command command) {
+        pool.submit(command);
+    }
+
+    /** Checks an order and gets it logged. While there is no quorum the reply waits. */
+    public void order(Order order, Consumer<OrderReply> reply) {
+        orders.order(order, reply);
+    }
+
+    /** What a returning peer must learn. Ask only once that peer's new boot is registered here. */
+    public LogState state() {
+        return proofs.state();
+    }
+
+    /** Takes the highest true claims of the peers that have registered this boot. */
+    public void adopt(List<LogState> states) {
+        states.forEach(proofs::check);
+        adoptedHeight = proofs.height();
+        adoptedView = proofs.view();
+        advanceSoon();
+    }
+
+    /** Whether it has applied every block up to the highest commit adopted. */
+    public boolean caughtUp() {
+        return replica.height() >= adoptedHeight;
+    }
+
+    /**
+     * Starts to vote, once recovery has ended. An earlier boot's vote can only count beside that of a peer who voted
+     * before registering this boot, and who therefore reported that view and the commit before that height.
+     */
+    public void start() {
+        links.start(new Bar(adoptedView, adoptedHeight + 1));
+        advanceSoon();
+    }
+
+    public void onMessage(Peer from, LogMessage message) {
+        switch (message) {
+            case LogMessage.Submit(Command command) -> agreement.ifPresent(_ -> pool.onSubmit(from, command));
+            case LogMessage.Propose proposal -> agree(from, it -> it.onPropose(from.validator(), proposal));
+            case LogMessage.Voted voted -> agree(from, it -> it.onVoted(from.validator(), voted));
+            case LogMessage.Wished(var wish) -> agree(from, it -> it.onWish(from.validator(), wish));
+            case LogMessage.NewView(ViewProof proof) -> agree(from, _ -> proofs.check(proof));
+            case LogMessage.FetchedBody(Body body) -> agree(from, it -> it.onBody(from, body));
+            case LogMessage.FetchBody(long height, Digest body) -> {
+                agree(from, it -> it.onFetchBody(from, body));
+                catchUp.onFetch(from, new LogMessage.FetchBlocks(height, false));
+            }
+            case LogMessage.Status status -> {
+                links.onStatus(from, status);
+                agreement.ifPresent(Agreement::advance);
+                if (status.height() > replica.height()) {
+                    catchUp.advance();
+                }
+            }
+            case LogMessage.FetchBlocks fetch -> catchUp.onFetch(from, fetch);
+            case LogMessage.Blocks blocks -> catchUp.onBlocks(from, blocks);
+            case LogMessage.OfferSnapshot(CertifiedCheckpoint offer) -> {
+                join.onOffer(from, offer);
+                if (!join.downloading()) {
+                    catchUp.askAnother();
+                }
+            }
+            case LogMessage.FetchPage fetch -> catchUp.onFetchPage(from, fetch);
+            case LogMessage.SnapshotPage page -> join.onPage(from, page);
+            case LogMessage.Vouch vouch -> checkpoints.onVouch(from, vouch);
+            case LogMessage.Vouched vouched -> checkpoints.onVouched(vouched);
+        }
+    }
+
+    private void agree(Peer from, Consumer<Agreement> step) {
+        if (from.shard() == 0) {
+            agreement.ifPresent(step.andThen(Agreement::advance));
+        }
+    }
+
+    private boolean tick() {
+        agreement.ifPresent(Agreement::tick);
+        links.tick();
+        catchUp.tick();
+        join.tick();
+        pool.tick();
+        checkpoints.tick();
+        return true;
+    }
+
+    private void apply(Block block) {
+        proofs.learn(block.commit());
+        replica.apply(block);
+        if (block.height() == proofs.height()) {
+            links.passOn(block);
+        }
+        moved();
+    }
+
+    private void joined() {
+        catchUp.findMissingListings();
+        moved();
+        catchUp.advance();
+    }
+
+    private void moved() {
+        agreement.ifPresent(Agreement::onBlock);
+        pool.onBlock();
+        orders.onBlock();
+        advanceSoon();
+        onChange.run();
+    }
+
+    /** Callers are often inside {@code onChange}, which must not run again beneath itself. */
+    private void advanceSoon() {
+        if (!advanceDue && agreement.isPresent()) {
+            advanceDue = true;
+            self.host().after(Duration.ZERO, () -> {
+                advanceDue = false;
+                agreement.get().advance();
+            });
+        }
+    }
+}

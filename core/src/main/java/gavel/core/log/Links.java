@@ -1,0 +1,159 @@
+package gavel.core.log;
+
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.LogMessage;
+import gavel.core.message.LogMessage.Bar;
+import gavel.core.message.LogMessage.Status;
+import gavel.protocol.log.Block;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Who this process keeps in step with, and where each of them stands. They are its own shard, and its own validator's
+ * processes between the first shard and the others. Two quorums share an honest validator, so a block reaches every
+ * shard whichever processes are down. Statuses pass only while two ends differ, so an idle log is silent.
+ */
+final class Links {
+    /** Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but seldom. */
+    private static final long ACROSS_NS = Duration.ofSeconds(1).toNanos();
+
+    private final Self self;
+    private final Replica replica;
+    private final Proofs proofs;
+    private final List<Peer> across;
+    private final List<Peer> all;
+    private final Map<Peer, Status> known = new HashMap<>();
+    private final Set<Peer> unanswered = new HashSet<>();
+    private final Timing.Pace within;
+    private final Timing.Pace acrossPace;
+    private Optional<Bar> bar = Optional.empty();
+
+    Links(Self self, Replica replica, Proofs proofs) {
+        this.self = self;
+        this.replica = replica;
+        this.proofs = proofs;
+        this.across = IntStream.range(0, self.cluster().shards())
+                .filter(shard -> (shard == 0) != (self.shard() == 0))
+                .mapToObj(shard -> new Peer(self.validator(), shard))
+                .toList();
+        this.all = Stream.concat(across.stream(), self.shardPeers().stream())
+                .filter(peer -> !peer.equals(self.peer()))
+                .toList();
+        this.within = new Timing.Pace(self.host(), Timing.RESEND_NS);
+        this.acrossPace = new Timing.Pace(self.host(), ACROSS_NS);
+    }
+
+    /** From now on this process votes, outside these rounds. */
+    void start(Bar rounds) {
+        bar = Optional.of(rounds);
+        announce();
+    }
+
+    /** Tells every link where this process stands, and repeats it until each has answered. */
+    void announce() {
+        unanswered.addAll(all);
+        self.host().send(all, status(true));
+    }
+
+    /** Passes on the latest block: whole to the other shards, and within one of them as news for whoever missed it. */
+    void passOn(Block block) {
+        if (self.shard() != 0) {
+            self.broadcast(status(false));
+        } else if (!across.isEmpty()) {
+            self.host().send(across, new LogMessage.Blocks(List.of(block)));
+        }
+    }
+
+    void tick() {
+        boolean withinDue = within.due();
+        boolean acrossDue = acrossPace.due();
+        if (withinDue || acrossDue) {
+            List<Peer> ask = all.stream()
+                    .filter(peer -> peer.shard() == self.shard() ? withinDue && alive(peer) : acrossDue)
+                    .filter(this::outOfStep)
+                    .toList();
+            if (!ask.isEmpty()) {
+                self.host().send(ask, status(true));
+            }
+        }
+    }
+
+    void onStatus(Peer from, Status status) {
+        if (!all.contains(from)) {
+            return;
+        }
+        known.put(from, status);
+        if (agrees(from)) {
+            status.lock().ifPresent(proofs::check);
+            if (status.view() < proofs.view()) {
+                self.send(from, new LogMessage.NewView(proofs.state().view()));
+            }
+        }
+        if (status.asks()) {
+            self.send(from, status(false));
+        } else {
+            unanswered.remove(from);
+        }
+    }
+
+    /** The links that claim a block which this process lacks. */
+    List<Peer> ahead() {
+        return all.stream()
+                .filter(peer -> says(peer, status -> status.height() > replica.height()))
+                .toList();
+    }
+
+    /** Whether a validator of this shard is alive and says that it may vote on the next block in this view. */
+    boolean mayVote(int validator, long view) {
+        Peer peer = self.shardPeers().get(validator - 1);
+        Predicate<Bar> free = rounds -> !rounds.covers(view, proofs.height() + 1);
+        return validator == self.validator()
+                ? bar.filter(free).isPresent()
+                : alive(peer) && says(peer, status -> status.bar().filter(free).isPresent());
+    }
+
+    /** Whether every live peer has told its lock since it entered the present view. */
+    boolean allInView() {
+        return all.stream()
+                .filter(peer -> agrees(peer) && alive(peer))
+                .allMatch(peer -> says(peer, status -> status.view() >= proofs.view()));
+    }
+
+    private boolean outOfStep(Peer peer) {
+        Status theirs = known.get(peer);
+        if (theirs == null || unanswered.contains(peer) || theirs.height() != replica.height()) {
+            return true;
+        }
+        return agrees(peer)
+                && (theirs.view() != proofs.view()
+                        || theirs.bar().isEmpty()
+                        || proofs.lock().isPresent());
+    }
+
+    /** Whether both ends take part in the agreement. */
+    private boolean agrees(Peer peer) {
+        return peer.shard() == 0 && self.shard() == 0;
+    }
+
+    private boolean alive(Peer peer) {
+        return self.liveness().alive(peer.validator());
+    }
+
+    private boolean says(Peer peer, Predicate<Status> claim) {
+        Status status = known.get(peer);
+        return status != null && claim.test(status);
+    }
+
+    private Status status(boolean asks) {
+        return new Status(replica.height(), proofs.view(), bar, proofs.lock(), asks);
+    }
+}

@@ -1,0 +1,128 @@
+package gavel.core.log;
+
+import gavel.core.Store;
+import gavel.core.Table;
+import gavel.protocol.Listing;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.Body;
+import gavel.protocol.log.Commit;
+import gavel.protocol.log.History;
+import gavel.protocol.quorum.Certificate;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The log on disk: every block and checkpoint since this disk joined. Reads are safe from any thread. */
+public final class LogArchive {
+    private static final Table<Commit> COMMITS = new Table<>("log-commit", Commit.class);
+    private static final Table<Body> BODIES = new Table<>("log-body", Body.class);
+    private static final Table<Listing> LISTINGS = new Table<>("log-listing", Listing.class);
+    private static final Table<Checkpoint> CHECKPOINTS = new Table<>("log-checkpoint", Checkpoint.class);
+    private static final Table<Certificate> CERTIFICATES = new Table<>("log-vouched", Certificate.class);
+    private static final Table<byte[]> PAGES = new Table<>("log-page", byte[].class);
+    private static final Table<Long> BASE = new Table<>("log-base", Long.class);
+
+    private final Store store;
+
+    public LogArchive(Store store) {
+        this.store = store;
+    }
+
+    /** An unsettled or ended auction's terms. */
+    public Optional<Listing> listing(Digest auction) {
+        return LISTINGS.get(store, auction);
+    }
+
+    public Optional<Commit> commit(long height) {
+        return COMMITS.get(store, height);
+    }
+
+    public Optional<Block> block(long height) {
+        return commit(height).flatMap(commit -> BODIES.get(store, height).map(body -> new Block(commit, body)));
+    }
+
+    /** The blocks from a height on, without a gap, up to either limit. The first one comes whatever its size. */
+    public List<Block> blocks(long from, int maxBlocks, int maxBytes) {
+        List<Block> blocks = new ArrayList<>();
+        long bytes = 0;
+        for (long height = from; blocks.size() < maxBlocks; height++) {
+            Optional<Commit> commit = commit(height);
+            byte[] body = store.get(BODIES.key(height)).orElse(null);
+            if (commit.isEmpty() || body == null || (!blocks.isEmpty() && bytes + body.length > maxBytes)) {
+                break;
+            }
+            bytes += body.length;
+            blocks.add(new Block(commit.get(), Wire.decode(Body.class, body)));
+        }
+        return blocks;
+    }
+
+    /** Empty until a quorum has vouched for it, a moment after its block. */
+    public Optional<CertifiedCheckpoint> checkpoint(long height) {
+        return CERTIFICATES
+                .get(store, height)
+                .flatMap(certificate -> computed(height).map(known -> new CertifiedCheckpoint(known, certificate)));
+    }
+
+    public Optional<byte[]> page(long height, int page) {
+        return PAGES.get(store, height, page);
+    }
+
+    /** What proves the state that an auction ended in, unless this disk joined the log too late to have it. */
+    public Optional<History> history(Ended auction) {
+        Optional<CertifiedCheckpoint> base = checkpoint(auction.base());
+        int count = Math.toIntExact(auction.endedAt() - auction.base());
+        List<Block> blocks = blocks(auction.base() + 1, count, Integer.MAX_VALUE);
+        if (blocks.size() < count || (base.isEmpty() && auction.base() > 0)) {
+            return Optional.empty();
+        }
+        List<byte[]> pages = base.map(known -> pages(known.checkpoint())).orElse(List.of());
+        return Optional.of(new History(base, pages, blocks));
+    }
+
+    Optional<Checkpoint> computed(long height) {
+        return CHECKPOINTS.get(store, height);
+    }
+
+    List<byte[]> pages(Checkpoint checkpoint) {
+        return IntStream.range(0, checkpoint.pages().size())
+                .mapToObj(page -> page(checkpoint.height(), page).orElseThrow())
+                .toList();
+    }
+
+    /** The checkpoint that a restart begins at, or 0. */
+    long base() {
+        return BASE.get(store).orElse(0L);
+    }
+
+    void setBase(long height) {
+        BASE.put(store, height);
+    }
+
+    void put(Block block) {
+        BODIES.put(store, block.body(), block.height());
+        COMMITS.put(store, block.commit(), block.height());
+    }
+
+    void put(Digest auction, Listing listing) {
+        LISTINGS.put(store, listing, auction);
+    }
+
+    /** The pages go first, so that a crash never leaves a checkpoint without them. */
+    void put(Checkpoint checkpoint, List<byte[]> pages) {
+        for (int page = 0; page < pages.size(); page++) {
+            PAGES.put(store, pages.get(page), checkpoint.height(), page);
+        }
+        CHECKPOINTS.put(store, checkpoint, checkpoint.height());
+    }
+
+    void put(long height, Certificate checkpoint) {
+        CERTIFICATES.put(store, checkpoint, height);
+    }
+}

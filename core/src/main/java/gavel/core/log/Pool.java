@@ -1,0 +1,231 @@
+package gavel.core.log;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.message.LogMessage;
+import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.log.Body;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/**
+ * The verified commands that wait for a block, and their way to the leader. A command goes to the leader at once. If
+ * it is still waiting a moment later it goes to everyone, so that a leader who ignores it is deposed. A process of
+ * another shard goes through its own validator's process in the first, and then through the others in turn.
+ *
+ * <p>It is bounded: the ledger wants few commands of each unsettled auction, and orders have a limit.
+ */
+final class Pool {
+    static final int MAX_ORDERS = 64;
+    private static final long MAX_ORDER_BYTES = 128 << 20;
+    private static final int MAX_UNCHECKED_PER_PEER = 64;
+    private static final int MAX_BACKOFF_SHIFT = 2;
+
+    private record Offered(Peer from, Command command) {}
+
+    private static final class Waiting {
+        final Command command;
+        final int bytes;
+
+        /** Whether it is this process that must get the command known. */
+        boolean ours;
+
+        long sinceNs;
+        long resendNs;
+        int resends;
+
+        /** How many more blocks without it count as the leader's progress. An order may have a queue before it. */
+        int excuses;
+
+        Waiting(Command command, int bytes, long nowNs) {
+            this.command = command;
+            this.bytes = bytes;
+            this.sinceNs = nowNs;
+            this.resendNs = nowNs + waitNs();
+            this.excuses = command instanceof Order ? 4 * MAX_ORDERS : 4;
+        }
+
+        long waitNs() {
+            return Timing.RESEND_NS + Timing.transferNs(bytes);
+        }
+    }
+
+    private final Self self;
+    private final Ledger ledger;
+    private final Supplier<Integer> leader;
+    private final Runnable onAdded;
+    private final PeerJobs checking;
+    private final Map<Digest, Waiting> waiting = new LinkedHashMap<>();
+
+    /** Rivals for one subject are checked one at a time, since the first is nearly always valid. */
+    private final Map<Digest, Deque<Offered>> unchecked = new HashMap<>();
+
+    Pool(Self self, Ledger ledger, Supplier<Integer> leader, Runnable onAdded) {
+        this.self = self;
+        this.ledger = ledger;
+        this.leader = leader;
+        this.onAdded = onAdded;
+        this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, MAX_UNCHECKED_PER_PEER);
+    }
+
+    /** The size of a command that verifies and fits a block. */
+    static Optional<Integer> check(Cluster cluster, Command command) {
+        return Optional.of(size(command)).filter(bytes -> bytes < Body.MAX_BYTES - 8 && command.verify(cluster));
+    }
+
+    /** Takes a command that this process made from parts it has verified. */
+    void submit(Command command) {
+        Waiting known = waiting.get(command.subject());
+        if (ledger.wants(command) && (known == null || !known.ours)) {
+            add(command, known == null ? size(command) : known.bytes, true);
+        }
+    }
+
+    /** Takes a verified command that the ledger wants, unless it is an order and there is no room. */
+    boolean add(Command command, int bytes, boolean ours) {
+        Digest subject = command.subject();
+        if (!waiting.containsKey(subject) && command instanceof Order && !hasRoomForOrder(bytes)) {
+            return false;
+        }
+        Waiting entry = waiting.computeIfAbsent(
+                subject, _ -> new Waiting(command, bytes, self.host().monotonicNs()));
+        if (ours && !entry.ours) {
+            entry.ours = true;
+            sendOn(entry);
+        }
+        onAdded.run();
+        return true;
+    }
+
+    void onSubmit(Peer from, Command command) {
+        Digest subject = command.subject();
+        if (lacks(command) && checking.admit(from)) {
+            Deque<Offered> rivals = unchecked.computeIfAbsent(subject, _ -> new ArrayDeque<>());
+            rivals.add(new Offered(from, command));
+            if (rivals.size() == 1) {
+                checkNext(subject, rivals);
+            }
+        }
+    }
+
+    /** The next block's commands. Closing and settling go before the exchange's orders. */
+    Optional<Body> body() {
+        List<Command> commands = new ArrayList<>();
+        long bytes = Integer.BYTES;
+        for (Waiting entry : waiting.values()) {
+            boolean fits = commands.size() < Body.MAX_COMMANDS && bytes + entry.bytes <= Body.MAX_BYTES;
+            if (fits && !(entry.command instanceof Order)) {
+                commands.add(entry.command);
+                bytes += entry.bytes;
+            }
+        }
+        if (commands.isEmpty()) {
+            waiting.values().stream().findFirst().ifPresent(entry -> commands.add(entry.command));
+        }
+        return commands.isEmpty() ? Optional.empty() : Optional.of(new Body(commands));
+    }
+
+    /** How long the leader has kept the longest-waiting command waiting. */
+    OptionalLong longestWaitNs() {
+        long nowNs = self.host().monotonicNs();
+        return waiting.values().stream()
+                .mapToLong(entry -> nowNs - entry.sinceNs)
+                .max();
+    }
+
+    int largestBytes() {
+        return waiting.values().stream().mapToInt(entry -> entry.bytes).max().orElse(0);
+    }
+
+    void onBlock() {
+        waiting.values().removeIf(entry -> !ledger.wants(entry.command));
+        for (Waiting entry : waiting.values()) {
+            if (entry.excuses > 0) {
+                entry.excuses--;
+                entry.sinceNs = self.host().monotonicNs();
+            }
+        }
+    }
+
+    void onNewView() {
+        waiting.values().forEach(this::sendOn);
+    }
+
+    void tick() {
+        long nowNs = self.host().monotonicNs();
+        for (Waiting entry : waiting.values()) {
+            if (nowNs - entry.resendNs >= 0) {
+                entry.resends++;
+                entry.resendNs = nowNs + (entry.waitNs() << Math.min(entry.resends, MAX_BACKOFF_SHIFT));
+                resend(entry);
+            }
+        }
+    }
+
+    private void checkNext(Digest subject, Deque<Offered> rivals) {
+        while (!rivals.isEmpty() && !lacks(rivals.getFirst().command())) {
+            checking.release(rivals.removeFirst().from());
+        }
+        if (rivals.isEmpty()) {
+            unchecked.remove(subject);
+            return;
+        }
+        Offered next = rivals.getFirst();
+        Cluster cluster = self.cluster();
+        checking.finish(next.from(), () -> check(cluster, next.command()), size -> {
+            rivals.removeFirst();
+            if (size.isPresent() && lacks(next.command())) {
+                add(next.command(), size.get(), next.from().shard() != 0);
+            }
+            checkNext(subject, rivals);
+        });
+    }
+
+    private void sendOn(Waiting entry) {
+        Peer next = new Peer(self.shard() == 0 ? leader.get() : self.validator(), 0);
+        if (!next.equals(self.peer())) {
+            self.send(next, new LogMessage.Submit(entry.command));
+        }
+    }
+
+    private void resend(Waiting entry) {
+        if (self.shard() != 0) {
+            int next = (self.validator() + entry.resends - 1) % self.cluster().size() + 1;
+            self.send(new Peer(next, 0), new LogMessage.Submit(entry.command));
+        } else if (entry.ours) {
+            self.broadcast(new LogMessage.Submit(entry.command));
+        } else {
+            sendOn(entry);
+        }
+    }
+
+    private boolean lacks(Command command) {
+        return ledger.wants(command) && !waiting.containsKey(command.subject());
+    }
+
+    private boolean hasRoomForOrder(int bytes) {
+        List<Waiting> orders = waiting.values().stream()
+                .filter(entry -> entry.command instanceof Order)
+                .toList();
+        return orders.size() < MAX_ORDERS
+                && orders.stream().mapToLong(entry -> entry.bytes).sum() + bytes <= MAX_ORDER_BYTES;
+    }
+
+    private static int size(Command command) {
+        return Wire.encode(Command.class, command).length;
+    }
+}

@@ -1,0 +1,90 @@
+package gavel.core.log;
+
+import gavel.core.Self;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Snapshot;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.Chain;
+import java.util.List;
+
+/**
+ * This process's ledger and the disk behind it. A restart begins at the <i>base</i>, the checkpoint before the latest
+ * settlement, and so replays about one auction's blocks however old the cluster is.
+ */
+final class Replica {
+    private final LogArchive archive;
+    private final Checkpoints checkpoints;
+    private final Chain chain;
+    private long base;
+
+    Replica(Self self, LogArchive archive, Checkpoints checkpoints) {
+        this.archive = archive;
+        this.checkpoints = checkpoints;
+        this.chain = new Chain(self.cluster());
+        this.base = archive.base();
+        archive.computed(base).ifPresent(checkpoint -> {
+            chain.restore(checkpoint, Snapshot.of(archive.pages(checkpoint)));
+            checkpoints.make(chain);
+        });
+        for (var next = archive.block(height() + 1); next.isPresent(); next = archive.block(height() + 1)) {
+            chain.apply(next.get());
+            applied();
+        }
+    }
+
+    Chain chain() {
+        return chain;
+    }
+
+    Ledger ledger() {
+        return chain.ledger();
+    }
+
+    long height() {
+        return chain.height();
+    }
+
+    long base() {
+        return base;
+    }
+
+    /** Applies the next block, which has been verified. */
+    void apply(Block block) {
+        chain.apply(block);
+        for (Auction auction : ledger().unsettled()) {
+            if (auction.listedAt() == height()) {
+                archive.put(auction.id(), auction.listing());
+            }
+        }
+        archive.put(block);
+        applied();
+    }
+
+    /** Jumps to a later checkpoint, which has been verified with its pages. */
+    void install(CertifiedCheckpoint certified, List<byte[]> pages, Snapshot snapshot) {
+        chain.restore(certified.checkpoint(), snapshot);
+        ledger().unsettled().forEach(auction -> archive.put(auction.id(), auction.listing()));
+        archive.put(certified.checkpoint(), pages);
+        archive.put(height(), certified.certificate());
+        rebase(height());
+    }
+
+    private void applied() {
+        if (ledger().checkpointHeight() == height()) {
+            checkpoints.make(chain);
+        }
+        ledger().lastSettled()
+                .flatMap(auction -> ledger().ended(auction.id()))
+                .map(Ended::base)
+                .filter(height -> height > base && archive.computed(height).isPresent())
+                .ifPresent(this::rebase);
+    }
+
+    private void rebase(long height) {
+        base = height;
+        archive.setBase(height);
+    }
+}

@@ -1,0 +1,2 @@
+/** The control log: agreement in the first shard, and following it everywhere. */
+package gavel.core.log;
