@@ -65,6 +65,12 @@ public final class Reader {
                 .agreed();
     }
 
+    /** One process's own word on an auction, unverified. */
+    public CompletableFuture<AuctionInfo> auctionAt(int validator, int shard, String nameOrId) {
+        return client.call(validator, shard, Call.get(Urls.auction(Names.check("auction", nameOrId))))
+                .thenApply(reply -> reply.as(AuctionInfo.class));
+    }
+
     /** Waits until the auction is settled or cancelled. */
     public CompletableFuture<AuctionInfo> end(Digest auction) {
         return inquire(0, Call.get(Urls.auction(auction) + WAIT), reply -> {
@@ -140,15 +146,20 @@ public final class Reader {
      * @param after an auction that has ended, and whose end the balances must include
      */
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after) {
-        String query = after.map(auction -> "&after=" + auction).orElse("");
         List<CompletableFuture<List<Balance>>> shards = IntStream.range(0, cluster.shards())
-                .mapToObj(shard -> Paging.list(
-                        from -> balances(shard, signed(Urls.ACCOUNTS + "?from=" + from + query, exchange)),
-                        Replies.Balances::balances,
-                        Replies.Balances::next))
+                .mapToObj(shard -> balances(exchange, after, shard))
                 .toList();
         return Futures.map(
                 Futures.all(shards), all -> all.stream().flatMap(List::stream).toList());
+    }
+
+    /** The same for the accounts of one shard. */
+    public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after, int shard) {
+        String query = after.map(auction -> "&after=" + auction).orElse("");
+        return Paging.list(
+                from -> balances(shard, signed(Urls.ACCOUNTS + "?from=" + from + query, exchange)),
+                Replies.Balances::balances,
+                Replies.Balances::next);
     }
 
     /** Throws unless {@code sound}, so that an inquiry asks another validator. */
