@@ -1,11 +1,24 @@
 package gavel.core.message;
 
+import gavel.core.recovery.Boot;
+import gavel.core.recovery.Memory;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
+import java.util.List;
+import java.util.Optional;
 
 /** How a process that has just started learns what it may have forgotten. */
 public sealed interface RecoveryMessage extends Message {
-    /** Asks which of the sender's boots the peer knows. The nonce is new at each start. */
+    /**
+     * Without a boot it asks which boots the peer knows. With one it registers that boot, and asks for the peer's memory.
+     *
+     * @param nonce new for each question, so that no old reply can answer it
+     */
     @Tag(2)
-    record Hello(Digest nonce) implements RecoveryMessage {}
+    record Ask(Digest nonce, Optional<Boot> boot) implements RecoveryMessage {}
+
+    /** @param refilling whether the sender's own disk was empty and is not yet full again */
+    @Tag(3)
+    record Tell(Digest nonce, boolean refilling, List<Boot> boots, Optional<Memory> memory)
+            implements RecoveryMessage {}
 }

@@ -1,0 +1,170 @@
+package gavel.core;
+
+import gavel.core.close.Closing;
+import gavel.core.lane.Lanes;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.OpeningMessage;
+import gavel.core.message.TallyMessage;
+import gavel.core.opening.Opening;
+import gavel.core.recovery.Memory;
+import gavel.core.tally.Results;
+import gavel.core.tally.Tallying;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.protocol.api.Reason;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Stage;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+
+/** One auction at one process, from its listing until its revealed set is on disk: lanes, close, opening and tally. */
+final class AuctionRun {
+    /** What all of a process's auctions share. */
+    record Shared(Self self, KeyShare share, Results results, Consumer<Command> submit, IntToLongFunction heldCents) {}
+
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    /** How long a settled auction stays in memory, for slower peers' sake and to finish its own revealed set. */
+    private static final long LINGER_NS = Duration.ofSeconds(10).toNanos();
+
+    private final Shared shared;
+    private final Self self;
+    private final Lanes lanes;
+    private final Closing closing;
+    private Auction auction;
+    private Opening opening;
+    private Tallying tallying;
+    private long unsettledAtNs;
+    private boolean advanceDue;
+    private boolean stopped;
+
+    AuctionRun(Shared shared, Auction listed) {
+        this.shared = shared;
+        this.self = shared.self();
+        this.auction = listed;
+        this.lanes = new Lanes(self, () -> auction, this::open, shared.heldCents(), this::advanceSoon);
+        this.closing = new Closing(
+                self,
+                listed.id(),
+                listed.listing().closeNs(),
+                lanes,
+                proof -> shared.submit().accept(new Command.CloseShard(proof)));
+        this.opening = newOpening();
+        this.tallying = newTallying();
+        this.unsettledAtNs = self.host().monotonicNs();
+        self.repeat(TICK, this::tick);
+    }
+
+    Auction auction() {
+        return auction;
+    }
+
+    Lanes lanes() {
+        return lanes;
+    }
+
+    /** Follows the ledger's object for this auction, which is a new one after a snapshot. The lanes carry on. */
+    void follow(Auction current) {
+        if (!current.equals(auction)) {
+            opening.stop();
+            tallying.stop();
+            auction = current;
+            opening = newOpening();
+            tallying = newTallying();
+        }
+    }
+
+    void advance() {
+        auction.cut(self.shard()).ifPresent(cut -> {
+            closing.finish(Reason.CLOSED);
+            lanes.cut(cut);
+        });
+        opening.advance();
+        tallying.advance();
+    }
+
+    boolean isSettled() {
+        return auction.stage() == Stage.SETTLED;
+    }
+
+    /** Whether a settled auction can leave memory. */
+    boolean isSpent() {
+        return isSettled() && self.host().monotonicNs() - unsettledAtNs > LINGER_NS;
+    }
+
+    void stop() {
+        stopped = true;
+        closing.finish(auction.stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED);
+        opening.stop();
+        tallying.stop();
+    }
+
+    void onMessage(int sender, LaneMessage message) {
+        switch (message) {
+            case LaneMessage.Propose propose -> lanes.onPropose(sender, propose.batch());
+            case LaneMessage.Voted voted -> lanes.onVoted(sender, voted);
+            case LaneMessage.Have have -> lanes.onHave(sender, have);
+            case LaneMessage.Tips tips -> lanes.absorb(sender, tips.tips());
+            case LaneMessage.Batches batches -> lanes.onBatches(sender, batches);
+            case LaneMessage.Sealed sealed -> closing.onSealed(sender, sealed);
+            case LaneMessage.Fetch _ -> throw new IllegalArgumentException("the store answers a fetch, not a run");
+        }
+    }
+
+    void onMessage(Peer from, OpeningMessage message) {
+        opening.onMessage(from, message);
+    }
+
+    void onMessage(Peer from, TallyMessage message) {
+        tallying.onMessage(from, message);
+    }
+
+    Memory.OfAuction memoryFor(int validator) {
+        return new Memory.OfAuction(auction.id(), closing.sealOf(validator), lanes.tips(), lanes.promises());
+    }
+
+    /** Takes the peers' memories of this auction as its own. */
+    void inherit(Map<Integer, Memory.OfAuction> memories) {
+        memories.values().forEach(memory -> lanes.inheritTips(memory.tips()));
+        memories.forEach((peer, memory) -> lanes.inheritPromises(peer, memory.promises()));
+        memories.values().forEach(memory -> memory.yourReport().ifPresent(closing::inheritSeal));
+    }
+
+    private boolean open() {
+        return closing.open();
+    }
+
+    private boolean tick() {
+        if (!isSettled()) {
+            unsettledAtNs = self.host().monotonicNs();
+        }
+        if (self.active() && !stopped) {
+            closing.tick();
+            lanes.tick();
+        }
+        return !stopped;
+    }
+
+    private void advanceSoon() {
+        if (!advanceDue) {
+            advanceDue = true;
+            self.host().after(Duration.ZERO, () -> {
+                advanceDue = false;
+                if (!stopped) {
+                    advance();
+                }
+            });
+        }
+    }
+
+    private Opening newOpening() {
+        return new Opening(self, shared.share(), auction, lanes.firm(), shared.submit(), this::advanceSoon);
+    }
+
+    private Tallying newTallying() {
+        return new Tallying(
+                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), this::advanceSoon);
+    }
+}

@@ -1,0 +1,248 @@
+package gavel.core;
+
+import gavel.core.lane.BatchServer;
+import gavel.core.lane.Limits;
+import gavel.core.lane.Request;
+import gavel.core.log.ControlLog;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMessage;
+import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
+import gavel.core.message.RecoveryMessage;
+import gavel.core.message.ResultMessage;
+import gavel.core.message.TallyMessage;
+import gavel.core.opening.Opening;
+import gavel.core.recovery.Memory;
+import gavel.core.recovery.Recovery;
+import gavel.core.tally.ResultCopier;
+import gavel.core.tally.Results;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One validator's process in one shard: recovery, the control log, and a run for each auction that the log has listed.
+ * Only the host's one thread may call it.
+ */
+public final class Validator {
+    public static final int MAX_REQUEST_ENTRIES = Limits.ENTRIES_PER_REQUEST;
+
+    private final Self self;
+    private final Results results;
+    private final ResultCopier copier;
+    private final ControlLog log;
+    private final Recovery recovery;
+    private final BatchServer batchServer;
+    private final AuctionRun.Shared shared;
+    private final Map<Digest, AuctionRun> runs = new LinkedHashMap<>();
+
+    /** The peers' memories, from when they are heard until the log has caught up enough to make sense of them. */
+    private @Nullable Map<Integer, Memory> inheritance;
+
+    private int endedSeen;
+
+    /** Loads what the store holds. Nothing is sent before {@link #start}. */
+    public Validator(Cluster cluster, Peer peer, SigningKey identity, KeyShare share, Host host) {
+        this.self = new Self(cluster, peer, identity, host);
+        this.results = new Results(self);
+        this.copier = new ResultCopier(self, results);
+        this.log = new ControlLog(self, this::followLedger);
+        this.recovery = new Recovery(self, this::memoryFor, this::onHeard);
+        this.batchServer = new BatchServer(self);
+        this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::heldCents);
+    }
+
+    /** Marks a new data folder, so that a first start differs from a lost disk. */
+    public static void genesis(Store store) {
+        Recovery.genesis(store);
+    }
+
+    public void start() {
+        followLedger();
+        beat();
+        self.repeat(Liveness.HEARTBEAT, this::beat);
+        recovery.start();
+    }
+
+    public Self self() {
+        return self;
+    }
+
+    public ControlLog log() {
+        return log;
+    }
+
+    public Results results() {
+        return results;
+    }
+
+    /** Whether this process started on an empty disk and has yet to fetch all that it may have held. */
+    public boolean refilling() {
+        return recovery.refilling();
+    }
+
+    public void onMessage(Peer from, Message message) {
+        boolean neighbour = from.shard() == self.shard();
+        int sender = from.validator();
+        if (neighbour) {
+            self.liveness().heard(sender);
+        }
+        switch (message) {
+            case LogMessage it -> log.onMessage(from, it);
+            case OpeningMessage it ->
+                run(it.auction()).ifPresentOrElse(run -> run.onMessage(from, it), () -> Opening.serve(self, from, it));
+            case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
+            case ResultMessage it -> copier.onMessage(from, it);
+            case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it.wallNs(), it.active());
+            case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
+            case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
+            case LaneMessage it
+            when neighbour && self.active() -> run(it.auction()).ifPresent(run -> run.onMessage(sender, it));
+            case Message.Heartbeat _, RecoveryMessage _, LaneMessage _ -> {}
+        }
+    }
+
+    /**
+     * Takes a client's entries, and replies once each has a receipt or will not get one here soon.
+     *
+     * @param connection the same for all of one connection's requests, to keep one sender from crowding out others
+     */
+    public void submit(Digest auction, Entries entries, long connection, Consumer<Answers> reply) {
+        withRun(auction, entries.count(), reply, run -> run.lanes().submit(entries, connection, reply));
+    }
+
+    /** Replies with a receipt for each slot that has one here. Once there is a result, {@link #results} knows more. */
+    public void receipts(Digest auction, List<Digest> slots, Consumer<Answers> reply) {
+        withRun(auction, slots.size(), reply, run -> run.lanes().receipts(slots, reply));
+    }
+
+    /** What the account has put down in unsettled auctions, as this process sees it. It may exceed the funds. */
+    public long heldCents(int account) {
+        long cents = 0;
+        for (AuctionRun run : runs.values()) {
+            cents += run.isSettled() ? 0 : run.lanes().heldCents(account);
+        }
+        return cents;
+    }
+
+    private void withRun(Digest auction, int count, Consumer<Answers> reply, Consumer<AuctionRun> action) {
+        if (count > MAX_REQUEST_ENTRIES) {
+            throw new IllegalArgumentException("a request has at most " + MAX_REQUEST_ENTRIES + " entries");
+        }
+        AuctionRun run = runs.get(auction);
+        if (self.active() && run != null) {
+            action.accept(run);
+        } else {
+            reply.accept(Answers.all(count, Request.refusal(whyNoRun(auction))));
+        }
+    }
+
+    private Reason whyNoRun(Digest auction) {
+        if (!self.active()) {
+            return Reason.NOT_READY;
+        }
+        return log.ledger()
+                .ended(auction)
+                .map(ended -> ended.stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED)
+                .orElse(Reason.UNKNOWN_AUCTION);
+    }
+
+    private Optional<AuctionRun> run(Digest auction) {
+        return Optional.ofNullable(runs.get(auction));
+    }
+
+    private boolean beat() {
+        self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active()));
+        retireRuns();
+        if (self.active()
+                && recovery.refilling()
+                && runs.values().stream().allMatch(run -> run.lanes().refilled())) {
+            recovery.refilled();
+        }
+        return true;
+    }
+
+    private void followLedger() {
+        for (Auction auction : log.ledger().unsettled()) {
+            runs.computeIfAbsent(auction.id(), _ -> new AuctionRun(shared, auction))
+                    .follow(auction);
+        }
+        retireRuns();
+        List.copyOf(runs.values()).forEach(AuctionRun::advance);
+        if (inheritance != null && log.caughtUp()) {
+            Map<Integer, Memory> memories = inheritance;
+            inheritance = null;
+            inherit(memories);
+        }
+    }
+
+    /** Drops the runs that are spent or cancelled. What a settled auction lacks after that is copied from peers. */
+    private void retireRuns() {
+        Ledger ledger = log.ledger();
+        for (AuctionRun run : List.copyOf(runs.values())) {
+            Digest auction = run.auction().id();
+            if (run.isSettled() ? run.isSpent() : ledger.auction(auction).isEmpty()) {
+                runs.remove(auction);
+                run.stop();
+                ledger.ended(auction).ifPresent(this::copyIfMissing);
+            }
+        }
+        List<Ended> ended = ledger.ended();
+        for (; endedSeen < ended.size(); endedSeen++) {
+            copyIfMissing(ended.get(endedSeen));
+        }
+    }
+
+    private void copyIfMissing(Ended ended) {
+        if (ended.stage() == Stage.SETTLED && !runs.containsKey(ended.id())) {
+            copier.want(ended.id());
+        }
+    }
+
+    private Memory memoryFor(int validator) {
+        return new Memory(
+                log.state(),
+                runs.values().stream()
+                        .filter(run -> !run.isSettled())
+                        .map(run -> run.memoryFor(validator))
+                        .toList());
+    }
+
+    private void onHeard(Map<Integer, Memory> memories) {
+        log.adopt(memories.values().stream().map(Memory::log).toList());
+        inheritance = memories;
+        followLedger();
+    }
+
+    private void inherit(Map<Integer, Memory> memories) {
+        runs.forEach((auction, run) -> {
+            Map<Integer, Memory.OfAuction> ofAuction = new TreeMap<>();
+            memories.forEach((peer, memory) -> memory.auctions().stream()
+                    .filter(part -> part.auction().equals(auction))
+                    .findFirst()
+                    .ifPresent(part -> ofAuction.put(peer, part)));
+            run.inherit(ofAuction);
+        });
+        self.store().afterSync(() -> {
+            self.activate();
+            log.start();
+            beat();
+            followLedger();
+        });
+    }
+}

@@ -1,0 +1,54 @@
+package gavel.core.recovery;
+
+import gavel.core.Self;
+import gavel.core.Table;
+import gavel.protocol.quorum.Checks;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** The latest boot known of each validator in this shard, with its signature, so that no liar can invent one. */
+final class BootTable {
+    private static final Table<Boot> BOOTS = new Table<>("boot", Boot.class);
+
+    private final Self self;
+    private final Map<Integer, Boot> latest = new TreeMap<>();
+
+    BootTable(Self self) {
+        this.self = self;
+        BOOTS.scan(self.store(), this::remember);
+    }
+
+    List<Boot> all() {
+        return List.copyOf(latest.values());
+    }
+
+    /** Takes and stores those that are news and are signed. */
+    void learn(List<Boot> offered) {
+        List<Boot> news = offered.stream()
+                .limit(self.cluster().size())
+                .filter(this::isNews)
+                .toList();
+        Checks checks = new Checks(self.cluster());
+        List<BooleanSupplier> verdicts =
+                news.stream().map(boot -> boot.check(self, checks)).toList();
+        for (int i = 0; i < news.size(); i++) {
+            Boot boot = news.get(i);
+            if (verdicts.get(i).getAsBoolean() && isNews(boot)) {
+                remember(boot);
+                BOOTS.put(self.store(), boot, boot.validator());
+            }
+        }
+    }
+
+    private boolean isNews(Boot boot) {
+        return self.cluster().has(boot.validator())
+                && boot.number() > self.boots().of(boot.validator());
+    }
+
+    private void remember(Boot boot) {
+        latest.put(boot.validator(), boot);
+        self.learnBoot(boot.validator(), boot.number());
+    }
+}

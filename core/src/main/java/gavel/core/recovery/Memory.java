@@ -1,0 +1,19 @@
+package gavel.core.recovery;
+
+import gavel.protocol.close.Report;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.SignedHeader;
+import gavel.protocol.log.LogState;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+
+/** What one process tells another that has just started: all that the other may once have vouched for. */
+public record Memory(LogState log, List<OfAuction> auctions) {
+    /**
+     * @param yourReport signed by the one that asks, if it has been seen to seal. Nobody takes over another's seal.
+     * @param promises batches above the tips that may yet be certified with a vote from a lost disk
+     */
+    public record OfAuction(
+            Digest auction, Optional<Report> yourReport, List<CertifiedHeader> tips, List<SignedHeader> promises) {}
+}

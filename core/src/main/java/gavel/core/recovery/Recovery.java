@@ -1,0 +1,181 @@
+package gavel.core.recovery;
+
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.Store;
+import gavel.core.Table;
+import gavel.core.message.RecoveryMessage;
+import gavel.core.message.RecoveryMessage.Ask;
+import gavel.core.message.RecoveryMessage.Tell;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a process does after every start, since a disk cannot show that it is old.
+ *
+ * <ol>
+ *   <li>It asks q-1 others which of its boots they know, and takes the next number.
+ *   <li>It registers that boot with q-1 others, who from then on say so in every vote. A certificate that counts a vote
+ *       from its earlier boots therefore has an honest voter who voted first and then answered.
+ *   <li>It hands their memories on, to be taken as its own.
+ * </ol>
+ *
+ * It answers the same questions from others all along.
+ */
+public final class Recovery {
+    /** Present unless this disk was empty and has yet to get back what it held. */
+    private static final Table<Boolean> FILLED = new Table<>("filled", Boolean.class);
+
+    private static final Duration ASK_AGAIN = Duration.ofMillis(250);
+
+    private final Self self;
+    private final BootTable boots;
+    private final IntFunction<Memory> memoryFor;
+    private final Consumer<Map<Integer, Memory>> onHeard;
+    private final Map<Integer, Tell> replies = new TreeMap<>();
+    private final BitSet answering = new BitSet();
+    private Ask question;
+    private boolean askable = true;
+    private boolean heard;
+    private boolean refilling;
+
+    /** @param onHeard called once, with the memories of enough peers, by validator */
+    public Recovery(Self self, IntFunction<Memory> memoryFor, Consumer<Map<Integer, Memory>> onHeard) {
+        this.self = self;
+        this.boots = new BootTable(self);
+        this.memoryFor = memoryFor;
+        this.onHeard = onHeard;
+        this.question = new Ask(nonce(self.host().random()), Optional.empty());
+        this.refilling = FILLED.get(self.store()).isEmpty();
+    }
+
+    /** Marks a new data folder as one that has lost nothing. */
+    public static void genesis(Store store) {
+        FILLED.put(store, true);
+    }
+
+    public void start() {
+        ask();
+        self.repeat(ASK_AGAIN, () -> {
+            ask();
+            return !heard;
+        });
+    }
+
+    public boolean refilling() {
+        return refilling;
+    }
+
+    /** Everything that the peers' memories named is now on this disk. */
+    public void refilled() {
+        FILLED.put(self.store(), true);
+        refilling = false;
+    }
+
+    public void onMessage(int sender, RecoveryMessage message) {
+        switch (message) {
+            case Ask ask -> answer(sender, ask);
+            case Tell tell -> hear(sender, tell);
+        }
+    }
+
+    private void ask() {
+        if (heard || !askable) {
+            return;
+        }
+        // A peer that was refilling may have finished, so it is asked again.
+        List<Peer> wanted = self.shardPeers().stream()
+                .filter(peer -> peer.validator() != self.validator())
+                .filter(peer -> Optional.ofNullable(replies.get(peer.validator()))
+                        .map(Tell::refilling)
+                        .orElse(true))
+                .toList();
+        self.host().send(wanted, question);
+    }
+
+    private void answer(int sender, Ask ask) {
+        if (sender == self.validator()
+                || answering.get(sender)
+                || ask.boot().filter(boot -> boot.validator() != sender).isPresent()) {
+            return;
+        }
+        answering.set(sender);
+        boots.learn(ask.boot().stream().toList());
+        Tell tell = new Tell(ask.nonce(), refilling, boots.all(), ask.boot().map(_ -> memoryFor.apply(sender)));
+        self.store().afterSync(() -> {
+            answering.clear(sender);
+            self.send(sender, tell);
+        });
+    }
+
+    private void hear(int sender, Tell tell) {
+        if (heard
+                || sender == self.validator()
+                || !tell.nonce().equals(question.nonce())
+                || tell.memory().isPresent() != question.boot().isPresent()) {
+            return;
+        }
+        boots.learn(tell.boots());
+        replies.put(sender, tell);
+        Optional<Boot> registering = question.boot();
+        if (registering.isEmpty()) {
+            if (isEnough()) {
+                register();
+            }
+        } else if (self.boots().of(self.validator()) > registering.get().number()) {
+            // An earlier start died while it was registering a higher number.
+            register();
+        } else {
+            replies.entrySet().removeIf(reply -> isOutlived(reply.getKey(), reply.getValue()));
+            if (isEnough()) {
+                finish();
+            }
+        }
+    }
+
+    /** Whether its sender has started again since, perhaps without the disk that registered this boot. */
+    private boolean isOutlived(int sender, Tell tell) {
+        int latest = self.boots().of(sender);
+        return latest > 0
+                && tell.boots().stream().noneMatch(boot -> boot.validator() == sender && boot.number() >= latest);
+    }
+
+    private boolean isEnough() {
+        int others = self.cluster().quorum() - 1;
+        int whole = Math.min(others, self.cluster().size() - others);
+        return replies.size() >= others
+                && replies.values().stream().filter(tell -> !tell.refilling()).count() >= whole;
+    }
+
+    private void register() {
+        Boot boot = Boot.of(self, self.boots().of(self.validator()) + 1);
+        boots.learn(List.of(boot));
+        replies.clear();
+        question = new Ask(nonce(self.host().random()), Optional.of(boot));
+        askable = false;
+        self.store().afterSync(() -> {
+            askable = true;
+            ask();
+        });
+    }
+
+    private void finish() {
+        heard = true;
+        Map<Integer, Memory> memories = new TreeMap<>();
+        replies.forEach((sender, tell) -> memories.put(sender, tell.memory().orElseThrow()));
+        replies.clear();
+        onHeard.accept(memories);
+    }
+
+    private static Digest nonce(RandomGenerator random) {
+        return new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+    }
+}
