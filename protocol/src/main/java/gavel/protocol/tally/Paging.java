@@ -49,10 +49,10 @@ public final class Paging {
     /** Encodes and hashes one of {@code parts} equal runs of the pages. Any number of threads may each do one. */
     public List<Encoded> encode(int part, int parts) {
         List<Encoded> pages = new ArrayList<>();
-        ByteBuffer scratch = ByteBuffer.allocate(MAX_PAGE_BYTES);
+        byte[] scratch = new byte[MAX_PAGE_BYTES];
         long end = (part + 1L) * leaves() / parts;
         for (int leaf = (int) ((long) part * leaves() / parts); leaf < end; leaf++) {
-            byte[] bytes = encode(leaf, scratch.clear());
+            byte[] bytes = encode(leaf, scratch);
             pages.add(new Encoded(bytes, Page.digest(bytes)));
         }
         return pages;
@@ -97,7 +97,8 @@ public final class Paging {
         return Arrays.copyOfRange(positions, from, Math.min(from + Page.ROWS, firstRows[lot + 1]));
     }
 
-    private byte[] encode(int leaf, ByteBuffer out) {
+    private byte[] encode(int leaf, byte[] scratch) {
+        ByteBuffer out = ByteBuffer.wrap(scratch);
         int lot = lotOf(leaf);
         int[] rows = positions(leaf);
         out.putInt(standings.shard())
@@ -108,6 +109,6 @@ public final class Paging {
         for (int position : rows) {
             standings.encodeRow(position, out);
         }
-        return Arrays.copyOf(out.array(), out.position());
+        return Arrays.copyOf(scratch, out.position());
     }
 }

@@ -1,0 +1,231 @@
+package gavel.core.tally;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.ManualHost;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.TestCluster;
+import gavel.core.lane.FirmLanes;
+import gavel.core.message.Message;
+import gavel.core.message.ResultMessage;
+import gavel.core.message.TallyMessage;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.close.CutProof;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.opening.Opened;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** Four validators with a quorum of three, tallying one closed auction over a network that a test can spoil. */
+final class Tallies {
+    static final int LOTS = 400;
+    private static final int ACCOUNTS = 8;
+    private static final LaneId LANE = new LaneId(1, 1);
+
+    record Bid(Digest slot, int shard, int lot, long cents) {}
+
+    /** One boot of one process. */
+    final class Process {
+        final ManualHost host;
+        final Results results;
+        final ResultCopier copier;
+        final Tallying tallying;
+        boolean opened = true;
+
+        Process(Peer peer, ManualHost host) {
+            this.host = host;
+            Self self = new Self(cluster, peer, keys.identity(peer.validator()), host);
+            self.activate();
+            results = new Results(self);
+            copier = new ResultCopier(self, results);
+            Opened amounts = new Opened(
+                    Map.of(
+                            LANE,
+                            bids.stream()
+                                    .filter(bid -> bid.shard() == peer.shard())
+                                    .mapToLong(Bid::cents)
+                                    .toArray()),
+                    new long[LOTS]);
+            tallying = new Tallying(
+                    self,
+                    auction,
+                    new OneBatch(batches.get(peer.shard())),
+                    () -> Optional.of(amounts).filter(_ -> opened),
+                    results,
+                    submitted::add,
+                    () -> {});
+        }
+    }
+
+    private record OneBatch(CheckedBatch batch) implements FirmLanes {
+        @Override
+        public List<LaneId> lanes() {
+            return List.of(LANE);
+        }
+
+        @Override
+        public List<CheckedBatch> firm(LaneId lane) {
+            return List.of(batch);
+        }
+
+        @Override
+        public boolean complete(LaneId lane) {
+            return true;
+        }
+
+        @Override
+        public boolean complete() {
+            return true;
+        }
+    }
+
+    final Cluster cluster;
+    final Auction auction;
+    final List<Bid> bids = new ArrayList<>();
+    final List<Command> submitted = new ArrayList<>();
+    final Map<Peer, Process> running = new LinkedHashMap<>();
+    double loss;
+
+    /** What a sender's message becomes on the way. */
+    BiFunction<Peer, Message, Message> forge = (_, message) -> message;
+
+    private final TestCluster keys;
+    private final Ledger ledger;
+    private final List<CheckedBatch> batches = new ArrayList<>();
+    private final Random random = new Random(3);
+
+    Tallies(int shards) {
+        keys = TestCluster.of(4, 3, shards);
+        cluster = keys.cluster();
+        ledger = new Ledger(cluster);
+        Listing listing = new Listing(
+                "day",
+                1,
+                IntStream.range(0, LOTS)
+                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .toList());
+        Sealer sealer = new Sealer(cluster, listing.id(cluster));
+        List<Sealer.Bidder> bidders =
+                IntStream.range(0, ACCOUNTS).mapToObj(this::enrol).toList();
+        order(new Instruction.ListAuction(
+                listing,
+                Collections.nCopies(
+                        LOTS, sealer.reserves(List.of(Money.ZERO), random).getFirst())));
+        auction = ledger.auction(sealer.auction()).orElseThrow();
+        for (int shard = 0; shard < shards; shard++) {
+            int home = shard;
+            fill(
+                    sealer,
+                    shard,
+                    bidders.stream().filter(bidder -> bidder.shard() == home).toList());
+            ledger.apply(List.of(new Command.CloseShard(new CutProof(auction.id(), shard, List.of(), List.of()))));
+        }
+        for (int process = 0; process < shards * cluster.size(); process++) {
+            start(new Peer(process / shards + 1, process % shards), new ManualHost());
+        }
+    }
+
+    Process at(int validator, int shard) {
+        return running.get(new Peer(validator, shard));
+    }
+
+    void start(Peer peer, ManualHost host) {
+        running.put(peer, new Process(peer, host));
+    }
+
+    void cutAllPower() {
+        new LinkedHashMap<>(running).forEach((peer, process) -> start(peer, process.host.afterCrash()));
+    }
+
+    /** Logs the first settlement that was submitted, if it verifies. */
+    void settle() {
+        assertThat(submitted.getFirst().verify(cluster)).isTrue();
+        ledger.apply(List.of(submitted.getFirst()));
+    }
+
+    void runMs(int ms) {
+        for (int passed = 0; passed < ms; passed += 10) {
+            running.forEach((peer, process) -> {
+                process.tallying.advance();
+                process.host.runMs(10);
+                List.copyOf(process.host.sent).forEach(sent -> {
+                    process.host.sent.removeFirst();
+                    sent.to().forEach(to -> deliver(peer, to, sent.message()));
+                });
+            });
+        }
+    }
+
+    private void deliver(Peer from, Peer to, Message sent) {
+        assertThat(from.shard() == to.shard() || from.validator() == to.validator())
+                .as("stays in a shard or an organisation")
+                .isTrue();
+        Process process = running.get(to);
+        if (process != null && random.nextDouble() >= loss) {
+            switch (Wire.decode(Message.class, Wire.encode(Message.class, forge.apply(from, sent)))) {
+                case TallyMessage message -> process.tallying.onMessage(from, message);
+                case ResultMessage message -> process.copier.onMessage(from, message);
+                default -> throw new AssertionError(sent);
+            }
+        }
+    }
+
+    private Sealer.Bidder enrol(int number) {
+        String name = "trader-" + number;
+        SigningKey key = SigningKey.generate(random);
+        order(new Instruction.Enrol(List.of(new Instruction.Enrolment(name, key.verifyingKey(), Optional.empty()))));
+        order(new Instruction.Credit(name, List.of(new Instruction.Transfer(name, new Money(1L << 40)))));
+        return new Sealer.Bidder(key, cluster.shardOf(name));
+    }
+
+    private void order(Instruction instruction) {
+        ledger.apply(List.of(Order.sign(cluster, keys.exchange(), 1, instruction)));
+    }
+
+    /** Forty bids for each account: most on lot 0, so that it has several pages, and most lots with none. */
+    private void fill(Sealer sealer, int shard, List<Sealer.Bidder> bidders) {
+        List<Sealer.Draft> drafts = bidders.stream()
+                .flatMap(bidder -> IntStream.range(0, 40)
+                        .mapToObj(i -> new Sealer.Draft(
+                                bidder,
+                                i < 35 ? 0 : random.nextInt(LOTS),
+                                new Money(random.nextInt(1_000_000)),
+                                new Money(1_000_000),
+                                Optional.empty())))
+                .toList();
+        Entries entries = sealer.bids(drafts, random);
+        BatchHeader header = new BatchHeader(
+                auction.id(), shard, LANE, 1, 0, entries.count(), entries.tree().root(), BatchHeader.Link.NONE);
+        batches.addAll(CheckedBatch.check(List.of(new StampedBatch(header, 1, entries))));
+        for (int i = 0; i < drafts.size(); i++) {
+            bids.add(new Bid(
+                    batches.getLast().slot(i),
+                    shard,
+                    drafts.get(i).lot(),
+                    drafts.get(i).amount().cents()));
+        }
+    }
+}

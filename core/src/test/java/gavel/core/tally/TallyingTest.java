@@ -1,0 +1,175 @@
+package gavel.core.tally;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.ManualHost;
+import gavel.core.Peer;
+import gavel.core.message.ResultMessage;
+import gavel.core.message.TallyMessage;
+import gavel.protocol.Money;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.tally.CertifiedTally;
+import gavel.protocol.tally.Page;
+import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.ProvedRow;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.Settlement;
+import gavel.protocol.tally.SlotFate;
+import gavel.protocol.tally.Tally;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TallyingTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void everyProcessServesTheSameVerifiedResultAndItsShardsRows(int shards) {
+        Tallies day = new Tallies(shards);
+        day.runMs(150);
+        day.settle();
+        day.runMs(20);
+        assertThat(day.running.values()).allMatch(process -> process.tallying.finished());
+        assertServesAll(day);
+    }
+
+    @Test
+    void aDifferentQuorumInEachShardAndLostMessagesOnlyDelayIt() {
+        Tallies day = new Tallies(3);
+        IntStream.range(0, 3).forEach(shard -> day.running.remove(new Peer(shard + 1, shard)));
+        day.loss = 0.4;
+        day.runMs(20_000);
+        day.settle();
+        day.runMs(20);
+        assertServesAll(day);
+    }
+
+    @Test
+    void nothingIsPublishedWhileOneShardLacksAQuorum() {
+        Tallies day = new Tallies(2);
+        day.at(1, 1).opened = false;
+        day.at(2, 1).opened = false;
+        day.runMs(3_000);
+        for (Tallies.Process process : day.running.values()) {
+            assertThat(process.results.published(day.auction.id())).isEmpty();
+            assertThat(process.results.pages(day.auction.id(), 0, 0, 0, 1)).isEmpty();
+        }
+        day.at(2, 1).opened = true;
+        day.runMs(500);
+        assertThat(day.at(1, 0).results.published(day.auction.id())).isPresent();
+    }
+
+    @Test
+    void aValidatorThatIsStillOpeningPublishesTheOthersResult() {
+        Tallies day = new Tallies(1);
+        day.at(4, 0).opened = false;
+        day.runMs(500);
+        Results slow = day.at(4, 0).results;
+        assertThat(slow.published(day.auction.id()).orElseThrow().result().verify(day.cluster))
+                .isTrue();
+        assertThat(slow.fate(day.auction.id(), day.bids.getFirst().slot())).isEqualTo(new SlotFate.Unknown());
+    }
+
+    @Test
+    void theResultDoesNotWaitForDisksButTheSettlementDoes() {
+        Tallies day = new Tallies(1);
+        day.running.values().forEach(process -> process.host.diskStalled = true);
+        day.runMs(1_000);
+        assertServesAll(day);
+        assertThat(day.submitted).isEmpty();
+
+        Result first = day.at(1, 0)
+                .results
+                .published(day.auction.id())
+                .orElseThrow()
+                .result()
+                .result();
+        day.cutAllPower();
+        day.runMs(150);
+        day.settle();
+        day.cutAllPower();
+        assertThat(day.auction.result().orElseThrow().result()).isEqualTo(first);
+        assertServesAll(day);
+    }
+
+    @Test
+    void aSettlementNeedsEveryShardsWordThatItsRowsAreStored() {
+        Tallies day = new Tallies(2);
+        day.runMs(150);
+        Settlement sound = ((Command.Settle) day.submitted.getFirst()).settlement();
+        Certificate first = sound.stored().getFirst();
+        assertThat(sound.verify(day.cluster)).isTrue();
+        assertThat(new Settlement(sound.result(), List.of(first)).verify(day.cluster))
+                .isFalse();
+        assertThat(new Settlement(sound.result(), List.of(first, first)).verify(day.cluster))
+                .isFalse();
+    }
+
+    @Test
+    void aForgedTallyIsDroppedAndFetchedFromSomeoneElse() {
+        Tallies day = new Tallies(2);
+        day.forge =
+                (from, message) -> from.validator() <= 2 && message instanceof TallyMessage.Gives(CertifiedTally real)
+                        ? new TallyMessage.Gives(new CertifiedTally(
+                                new Tally(real.auction(), 1, real.tally().revealed(), List.of()), real.certificate()))
+                        : message;
+        day.runMs(5_000);
+        day.settle();
+        day.runMs(20);
+        assertServesAll(day);
+    }
+
+    @Test
+    void aWipedProcessCopiesTheResultAndRowsPastAPeerThatOmitsPages() {
+        Tallies day = new Tallies(2);
+        day.runMs(150);
+        day.settle();
+        day.runMs(20);
+        day.forge = (from, message) -> from.validator() != 4
+                        && message instanceof ResultMessage.GivesPages(Digest auction, List<ProvedPage> pages)
+                ? new ResultMessage.GivesPages(auction, pages.subList(1, pages.size()))
+                : message;
+        day.start(new Peer(1, 1), new ManualHost());
+        day.at(1, 1).tallying.stop();
+        day.at(1, 1).copier.want(day.auction.id());
+        day.runMs(30_000);
+        day.cutAllPower();
+        assertServesAll(day);
+    }
+
+    private static void assertServesAll(Tallies day) {
+        Digest auction = day.auction.id();
+        long highest = day.bids.stream()
+                .filter(bid -> bid.lot() == 0)
+                .mapToLong(Tallies.Bid::cents)
+                .max()
+                .orElseThrow();
+        day.running.forEach((peer, process) -> {
+            ProvedLot lot = process.results.published(auction).orElseThrow().lot(0);
+            assertThat(lot.verify(day.cluster, auction)).isTrue();
+            assertThat(lot.result().winner().orElseThrow().amount().cents()).isEqualTo(highest);
+            List<Tallies.Bid> own =
+                    day.bids.stream().filter(bid -> bid.shard() == peer.shard()).toList();
+            for (Tallies.Bid bid : own) {
+                ProvedRow proof = ((SlotFate.Included) process.results.fate(auction, bid.slot())).proof();
+                assertThat(proof.under(lot.summary(), bid.slot()).orElseThrow().amount())
+                        .contains(new Money(bid.cents()));
+            }
+            assertThat(process.results.fate(auction, Digest.ZERO)).isEqualTo(new SlotFate.Excluded());
+            assertThat(process.results.pages(auction, 0, 0, 0, 99).orElseThrow().stream()
+                            .flatMap(page -> page.page().rows().stream()))
+                    .extracting(Page.Row::slot)
+                    .isEqualTo(own.stream()
+                            .filter(bid -> bid.lot() == 0)
+                            .map(Tallies.Bid::slot)
+                            .toList());
+            assertThat(process.results.pages(auction, Tallies.LOTS, 0, Integer.MAX_VALUE, 1))
+                    .contains(List.of());
+            assertThat(process.results.pages(auction, -1, -1, 0, 1)).contains(List.of());
+        });
+    }
+}
