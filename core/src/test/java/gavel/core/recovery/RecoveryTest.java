@@ -1,0 +1,108 @@
+package gavel.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.ManualHost;
+import gavel.core.Self;
+import gavel.core.TestCluster;
+import gavel.core.message.RecoveryMessage.Ask;
+import gavel.core.message.RecoveryMessage.Tell;
+import gavel.protocol.log.LogState;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Validator 1 of 21 starts on an empty disk. The test plays the others. */
+class RecoveryTest {
+    private static final TestCluster ALL = TestCluster.of(21, 14, 1);
+    private static final Memory NOTHING = new Memory(LogState.EMPTY, List.of());
+
+    private final ManualHost host = new ManualHost();
+    private final Self self = ALL.self(1, host);
+    private final List<Map<Integer, Memory>> heard = new ArrayList<>();
+    private final Recovery recovery = new Recovery(self, _ -> NOTHING, heard::add);
+
+    private static Boot boot(int validator, int number) {
+        return Boot.of(ALL.self(validator, new ManualHost()), number);
+    }
+
+    private Ask question() {
+        host.runMs(0);
+        return host.take(Ask.class).getLast();
+    }
+
+    private void tell(Ask ask, int from, int to, boolean refilling, Boot... boots) {
+        for (int peer = from; peer <= to; peer++) {
+            recovery.onMessage(
+                    peer,
+                    new Tell(ask.nonce(), refilling, List.of(boots), ask.boot().map(_ -> NOTHING)));
+        }
+    }
+
+    private Ask registration(Boot... known) {
+        recovery.start();
+        tell(question(), 2, 14, false, known);
+        return question();
+    }
+
+    @Test
+    void takesTheBootAfterTheHighestThatItsPeersCanProve() {
+        Boot invented = new Boot(1, 1_000, boot(2, 1_000).signature());
+        assertThat(registration(boot(1, 4), invented).boot().orElseThrow().number())
+                .isEqualTo(5);
+    }
+
+    @Test
+    void needsThirteenOthersOfWhomEightAreWhole() {
+        Ask ask = registration();
+        tell(ask, 2, 8, false);
+        tell(ask, 9, 14, true);
+        assertThat(heard).isEmpty();
+        tell(ask, 9, 9, false);
+        assertThat(heard)
+                .singleElement()
+                .satisfies(memories -> assertThat(memories).hasSize(13));
+    }
+
+    @Test
+    void anAnswerToAnEarlierQuestionDoesNotCount() {
+        Ask ask = registration();
+        tell(ask, 2, 13, false);
+        tell(new Ask(Digest.ZERO, ask.boot()), 14, 21, false);
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void anAnswerFromAPeerThatHasStartedAgainSinceDoesNotCount() {
+        Ask ask = registration();
+        tell(ask, 2, 2, false, boot(2, 1));
+        tell(ask, 3, 14, false, boot(2, 2));
+        assertThat(heard).isEmpty();
+        tell(ask, 2, 2, false, boot(2, 2));
+        assertThat(heard).hasSize(1);
+    }
+
+    @Test
+    void aPeersBootIsOnDiskBeforeItIsAnswered() {
+        host.diskStalled = true;
+        recovery.onMessage(2, new Ask(Digest.ZERO, Optional.of(boot(2, 3))));
+        host.runMs(10);
+        assertThat(host.take(Tell.class)).isEmpty();
+        host.diskStalled = false;
+        host.runMs(0);
+        assertThat(host.take(Tell.class)).singleElement().matches(Tell::refilling);
+        Self restarted = ALL.self(1, host.afterCrash());
+        assertThat(new BootTable(restarted).all()).containsExactly(boot(2, 3));
+    }
+
+    @Test
+    void aFirstStartIsNotALostDisk() {
+        assertThat(recovery.refilling()).isTrue();
+        Recovery.genesis(host);
+        host.runMs(0);
+        assertThat(new Recovery(self, _ -> NOTHING, heard::add).refilling()).isFalse();
+    }
+}
