@@ -16,7 +16,7 @@ public record Reply(int status, byte[] body) {
 
     /** Whether it says that the request is at fault, so that an honest validator would say so again. */
     public boolean blamesRequest() {
-        return status >= 400 && status < 500 && status != 429;
+        return status >= 400 && status < 500 && status != 408 && status != 429;
     }
 
     /** Throws {@link MalformedException} if the validator sent anything else. */

@@ -1,0 +1,208 @@
+package gavel.client;
+
+import static gavel.client.ScriptedCluster.LIARS;
+import static gavel.client.ScriptedCluster.QUORUM;
+import static gavel.client.ScriptedCluster.SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.ScriptedCluster.Asked;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Money;
+import gavel.protocol.Roster;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BiddingTest {
+    private static final Digest AUCTION = new Domain("test").hash("auction");
+    private static final Duration LATER = Duration.ofMinutes(1);
+
+    private final SecureRandom random = new SecureRandom();
+    private ScriptedCluster servers;
+    private Network network;
+
+    enum Lie {
+        SILENCE((_, _) -> {}),
+        HANGS_UP((_, asked) -> asked.http().connection().close()),
+        ERROR((_, asked) -> asked.fail(400, "no")),
+        GARBAGE((_, asked) -> asked.reply("garbage")),
+        TOO_FEW_ANSWERS((_, asked) -> asked.reply(Answers.all(0, new Answers.Pending()))),
+        PENDING((_, asked) -> asked.reply(Answers.all(1, new Answers.Pending()))),
+        TOO_FEW_VOTES((test, asked) -> asked.reply(test.servers.receipts(AUCTION, 1, asked.entries(), QUORUM - 1))),
+        OTHER_AUCTION((test, asked) -> asked.reply(test.servers.receipts(Digest.ZERO, 1, asked.entries(), QUORUM))),
+        BROKEN_SIGNATURE((test, asked) -> asked.reply(
+                test.servers.receipts(AUCTION, 1, brokenAt(asked.entries(), Entries.SIGNATURE_AT), QUORUM)));
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final BiConsumer<BiddingTest, Asked> answer;
+
+        Lie(BiConsumer<BiddingTest, Asked> answer) {
+            this.answer = answer;
+        }
+    }
+
+    @BeforeEach
+    void start() throws Exception {
+        servers = new ScriptedCluster();
+        network = new Network(servers.cluster);
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+        servers.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theMostLiarsCannotLoseABid(Lie lie) {
+        assertReceiptDespite(asked -> lie.answer.accept(this, asked));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norCanTheirRefusals(Reason reason) {
+        assertReceiptDespite(asked -> refuse(asked, reason));
+    }
+
+    @Test
+    void aRefusalStandsOnceAnHonestValidatorMustBeAmongItsAuthors() {
+        servers.script = asked -> refuse(asked, Reason.INSUFFICIENT_FUNDS);
+        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Refused(Reason.INSUFFICIENT_FUNDS));
+        assertThat(servers.validatorsAsked()).hasSizeGreaterThan(LIARS);
+    }
+
+    @Test
+    void aFlawThatTheClientCanSeeNeedsOneRefusal() {
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                refuse(asked, Reason.BAD_SIGNATURE);
+            }
+        };
+        assertThat(send(brokenAt(bids(1), Entries.SIGNATURE_AT + 40), LATER))
+                .containsExactly(new Fate.Refused(Reason.BAD_SIGNATURE));
+    }
+
+    @Test
+    void aFastClockAndOneLiarDoNotStopABid() {
+        servers.script = asked -> {
+            if (asked.turn() == 0) {
+                refuse(asked, Reason.CLOSED);
+            } else {
+                acknowledge(asked);
+            }
+        };
+        assertThat(send(bids(1), LATER.negated())).singleElement().isInstanceOf(Fate.Acknowledged.class);
+    }
+
+    @Test
+    void silenceUntilAfterTheCloseIsNoRefusal() {
+        assertThat(send(bids(1), Duration.ZERO)).containsExactly(new Fate.Unknown());
+    }
+
+    @Test
+    void oneLivingValidatorIsFound() {
+        servers.script = this::acknowledge;
+        for (int validator = 1; validator < SIZE; validator++) {
+            servers.stop(validator);
+        }
+        assertThat(send(bids(1), LATER)).singleElement().isInstanceOf(Fate.Acknowledged.class);
+    }
+
+    @Test
+    void aBurstSpreadsOverValidatorsInFewRequests() {
+        servers.script = this::acknowledge;
+        assertThat(send(bids(1500), LATER)).hasSize(1500).hasOnlyElementsOfType(Fate.Acknowledged.class);
+        assertThat(servers.heard.stream().map(Asked::entries).distinct()).hasSize(6);
+        assertThat(servers.validatorsAsked()).hasSizeGreaterThanOrEqualTo(6);
+    }
+
+    @Test
+    void oneValidatorCannotAnswerForAnother() {
+        Roster roster = servers.cluster.roster();
+        List<Roster.Member> members = new ArrayList<>(roster.members());
+        Roster.Member first = members.getFirst();
+        members.set(
+                0,
+                new Roster.Member(
+                        first.name(),
+                        first.identity(),
+                        first.tlsPin(),
+                        members.get(1).endpoints()));
+        Cluster misdirected =
+                new Cluster(new Roster(roster.name(), 1, QUORUM, 1, roster.exchange(), members), servers.cluster.key());
+        try (Network other = new Network(misdirected)) {
+            assertThat(other.client().reader().status(1, 0))
+                    .failsWithin(LATER)
+                    .withThrowableThat()
+                    .withMessageContaining("another validator answered");
+        }
+        assertThat(servers.heard).isEmpty();
+    }
+
+    private void assertReceiptDespite(ScriptedCluster.Script liar) {
+        servers.script = asked -> {
+            if (asked.turn() < LIARS) {
+                liar.answer(asked);
+            } else {
+                acknowledge(asked);
+            }
+        };
+        Entries bid = bids(1);
+        assertThat(send(bid, LATER))
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Fate.Acknowledged.class,
+                        fate -> assertThat(fate.receipt().verify(servers.cluster, AUCTION, 0, bid.leaf(0)))
+                                .isTrue());
+        assertThat(servers.heard)
+                .filteredOn(asked -> asked.http().path().equals(Urls.entries(AUCTION)))
+                .allMatch(asked -> asked.entries().equals(bid));
+    }
+
+    private List<Fate> send(Entries entries, Duration untilClose) {
+        return Futures.all(network.client()
+                        .bidding(AUCTION, Times.nowNs() + untilClose.toNanos(), 0)
+                        .send(entries))
+                .join();
+    }
+
+    private Entries bids(int count) {
+        Sealer.Draft draft = new Sealer.Draft(
+                new Sealer.Bidder(SigningKey.generate(random), 0), 0, new Money(5), new Money(9), Optional.empty());
+        return new Sealer(servers.cluster, AUCTION).bids(Collections.nCopies(count, draft), random);
+    }
+
+    private void acknowledge(Asked asked) {
+        asked.reply(servers.receipts(AUCTION, asked.validator(), asked.entries(), QUORUM));
+    }
+
+    private static void refuse(Asked asked, Reason reason) {
+        asked.reply(Answers.all(asked.entries().count(), new Answers.Refused(reason, 10)));
+    }
+
+    private static Entries brokenAt(Entries entry, int at) {
+        byte[] bytes = entry.bytes().clone();
+        bytes[at] ^= 1;
+        return new Entries(bytes);
+    }
+}

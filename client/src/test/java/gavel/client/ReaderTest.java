@@ -1,0 +1,115 @@
+package gavel.client;
+
+import static gavel.client.ScriptedCluster.LIARS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Replies;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.SlotFate;
+import gavel.protocol.tally.Summary;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReaderTest {
+    private static final Duration SOON = Duration.ofSeconds(60);
+    private static final AuctionInfo TRUE = info(Stage.OPEN);
+    private static final Listing LISTING = new Listing("day", 1, List.of(Listing.Lot.named("a")));
+
+    private ScriptedCluster servers;
+    private Network network;
+    private Reader reader;
+
+    @BeforeEach
+    void start() throws Exception {
+        servers = new ScriptedCluster();
+        network = new Network(servers.cluster);
+        reader = network.client().reader();
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+        servers.close();
+    }
+
+    @Test
+    void liarsWhoAgreeAreOutvoted() {
+        lieFirst(asked -> asked.reply(info(Stage.SETTLED)), asked -> asked.reply(TRUE));
+        assertThat(reader.auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
+    }
+
+    @Test
+    void soAreTheirRefusalsAndTheirSilence() {
+        lieFirst(
+                asked -> {
+                    if (asked.turn() > 0) {
+                        asked.fail(404, "no such auction");
+                    }
+                },
+                asked -> asked.reply(TRUE));
+        assertThat(reader.auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
+    }
+
+    @Test
+    void anAgreedRefusalGivesItsReasonWithoutControlCharacters() {
+        servers.script = asked -> asked.fail(404, "no such\u001b auction");
+        assertThat(reader.auction("day"))
+                .failsWithin(SOON)
+                .withThrowableThat()
+                .havingCause()
+                .withMessage("no such? auction")
+                .matches(error -> ((ClusterException) error).isRefusal());
+    }
+
+    @Test
+    void tooFewValidatorsGiveNoAnswer() {
+        servers.script = asked -> asked.reply(TRUE);
+        for (int validator = LIARS + 1; validator <= ScriptedCluster.SIZE; validator++) {
+            servers.stop(validator);
+        }
+        assertThat(reader.auction("day"))
+                .failsWithin(SOON)
+                .withThrowableThat()
+                .withMessageContaining("4 validators must answer, and 3 did");
+    }
+
+    @Test
+    void aListingMustHashToItsId() {
+        lieFirst(asked -> asked.reply(new Listing("day", 2, LISTING.lots())), asked -> asked.reply(LISTING));
+        assertThat(reader.listing(LISTING.id(servers.cluster)))
+                .succeedsWithin(SOON)
+                .isEqualTo(LISTING);
+    }
+
+    @Test
+    void exclusionNeedsMoreWitnessesThanMayLie() throws InterruptedException {
+        Summary summary = new Summary(Digest.ZERO, List.of(Digest.ZERO), Digest.ZERO);
+        Replies.Fates excluded = new Replies.Fates(List.of(new SlotFate.Excluded()));
+        lieFirst(
+                asked -> asked.reply(excluded),
+                asked -> asked.reply(new Replies.Fates(List.of(new SlotFate.Unknown()))));
+        var fates = reader.fates(summary, 0, List.of(Digest.ZERO));
+        while (!fates.isDone() && servers.heard.size() < 3 * ScriptedCluster.SIZE) {
+            Thread.sleep(10);
+        }
+        assertThat(fates).isNotDone();
+
+        servers.script = asked -> asked.reply(excluded);
+        assertThat(fates).succeedsWithin(SOON).isEqualTo(List.of(new Fate.Excluded()));
+    }
+
+    private void lieFirst(ScriptedCluster.Script liar, ScriptedCluster.Script honest) {
+        servers.script = asked -> (asked.turn() < LIARS ? liar : honest).answer(asked);
+    }
+
+    private static AuctionInfo info(Stage stage) {
+        return new AuctionInfo(Digest.ZERO, "day", 1, 1, stage, Optional.empty());
+    }
+}
