@@ -40,6 +40,10 @@ final class Accounts {
         return rows.size();
     }
 
+    Optional<Integer> number(String name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
     Account get(int number) {
         return rows.get(number).account();
     }

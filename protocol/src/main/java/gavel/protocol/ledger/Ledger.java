@@ -95,6 +95,10 @@ public final class Ledger {
         return accounts.get(number);
     }
 
+    public Optional<Integer> accountNumber(String name) {
+        return accounts.number(name);
+    }
+
     public int accountCount() {
         return accounts.count();
     }

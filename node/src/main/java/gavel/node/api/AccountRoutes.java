@@ -1,0 +1,127 @@
+package gavel.node.api;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Money;
+import gavel.protocol.Names;
+import gavel.protocol.api.Balance;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Pass;
+import gavel.protocol.api.Replies;
+import gavel.protocol.ledger.Account;
+import gavel.protocol.ledger.Order;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import io.vertx.core.http.HttpHeaders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The exchange's orders, and the balances that only it and their owners may read. */
+final class AccountRoutes {
+    private static final int CATCH_UP_MS = 3_000;
+
+    private final Backend backend;
+    private final Bodies orderBodies = new Bodies(
+            Limits.ORDER_BYTES, "an order has at most " + Limits.ORDER_BYTES + " bytes", 3 * Limits.ORDER_BYTES);
+
+    AccountRoutes(Backend backend) {
+        this.backend = backend;
+    }
+
+    void order(Request request) {
+        orderBodies.read(request, body -> {
+            request.after(
+                    Limits.LONGEST_WAIT_MS,
+                    () -> request.fail(new Problem(
+                            Problem.Kind.NOT_READY, "the order is not logged yet; send the same one again")));
+            backend.slowly(request, () -> {
+                Order order = Request.parse("the order", () -> Wire.decode(Order.class, body));
+                backend.onCore(request, () -> backend.validator().log().order(order, request::reply));
+            });
+        });
+    }
+
+    void account(Request request) {
+        String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
+        if (!isHere(name)) {
+            throw new Problem(
+                    Problem.Kind.WRONG_SHARD,
+                    name + " lives in shard " + backend.cluster().shardOf(name));
+        }
+        withPass(request, key -> {
+            // An old key still bids in earlier auctions, but may have been changed because it was stolen.
+            int number = backend.ledger()
+                    .accountNumber(name)
+                    .filter(found -> isExchange(key)
+                            || backend.ledger().account(found).key().equals(key))
+                    .orElseThrow(() -> isExchange(key)
+                            ? new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled")
+                            : new Problem(Problem.Kind.FORBIDDEN, "no account " + name + " has this key"));
+            request.reply(balance(number));
+        });
+    }
+
+    /** A page is a run of account numbers, of which this shard gives its own. */
+    void accounts(Request request) {
+        int from = request.position("from");
+        withPass(request, key -> {
+            if (!isExchange(key)) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may list the accounts");
+            }
+            int count = backend.ledger().accountCount();
+            int end = Math.min(count, from + Limits.ACCOUNTS_PER_PAGE);
+            List<Balance> balances = new ArrayList<>();
+            for (int number = from; number < end; number++) {
+                if (isHere(backend.ledger().account(number).name())) {
+                    balances.add(balance(number));
+                }
+            }
+            request.reply(new Replies.Balances(balances, Optional.of(end).filter(next -> next < count)));
+        });
+    }
+
+    /** Runs {@code step} on the core's thread, with the key that the reader has shown it holds. */
+    private void withPass(Request request, Consumer<VerifyingKey> step) {
+        String header = request.http().request().getHeader(HttpHeaders.AUTHORIZATION);
+        if (header == null) {
+            throw new Problem(Problem.Kind.UNAUTHORIZED, "there is no Authorization header");
+        }
+        Pass pass = Request.parse("the Authorization header", () -> Pass.parse(header));
+        Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
+        backend.slowly(request, () -> {
+            if (!pass.verify(backend.cluster())) {
+                throw new Problem(Problem.Kind.UNAUTHORIZED, "the pass is not signed for this cluster");
+            }
+            backend.onCoreWhen(request, () -> hasApplied(after), CATCH_UP_MS, () -> {
+                if (!pass.isCurrent(backend.validator().self().host().wallNs())) {
+                    throw new Problem(
+                            Problem.Kind.UNAUTHORIZED,
+                            "the pass is more than " + Pass.LIFE.toMinutes() + " minutes off; check your clock");
+                }
+                if (!hasApplied(after)) {
+                    throw new Problem(Problem.Kind.NOT_READY, "that auction has not ended here");
+                }
+                step.accept(pass.key());
+            });
+        });
+    }
+
+    private boolean hasApplied(Optional<Digest> endOf) {
+        return endOf.map(auction -> backend.ledger().ended(auction).isPresent()).orElse(true);
+    }
+
+    private Balance balance(int number) {
+        Account account = backend.ledger().account(number);
+        long heldCents = backend.validator().heldCents(number);
+        return Balance.of(account, new Money(Math.min(heldCents, account.free().cents())));
+    }
+
+    private boolean isHere(String account) {
+        return backend.cluster().shardOf(account) == backend.validator().self().shard();
+    }
+
+    private boolean isExchange(VerifyingKey key) {
+        return key.equals(backend.cluster().roster().exchange());
+    }
+}

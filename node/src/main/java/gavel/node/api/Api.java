@@ -1,0 +1,80 @@
+package gavel.node.api;
+
+import gavel.core.Validator;
+import gavel.protocol.api.Urls;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Version 1 of the API for one process. Make it before the validator starts, and mount it on each event loop. */
+public final class Api implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+    private static final String AUCTION = Urls.auction(":auction");
+
+    record Route(HttpMethod method, String path, Consumer<Request> handler) {}
+
+    private final Backend backend;
+    private final List<Route> routes;
+
+    /** @param core the validator's thread */
+    public Api(Validator validator, Executor core) {
+        this.backend = new Backend(validator, core);
+        BidRoutes bids = new BidRoutes(backend);
+        AuctionRoutes auctions = new AuctionRoutes(backend);
+        ResultRoutes results = new ResultRoutes(backend, auctions);
+        AccountRoutes accounts = new AccountRoutes(backend);
+        // A router tries routes in order, so the hot one is first.
+        this.routes = List.of(
+                post(AUCTION + "/entries", bids::submit),
+                post(AUCTION + "/receipts", bids::receipts),
+                post(AUCTION + "/fates", bids::fates),
+                get(AUCTION + "/lots/:lot", results::lot),
+                get(AUCTION + "/result", results::result),
+                get(AUCTION + "/rows", results::rows),
+                get(AUCTION + "/listing", auctions::listing),
+                get(AUCTION, auctions::auction),
+                get(Urls.AUCTIONS, auctions::auctions),
+                get(Urls.STATUS, auctions::status),
+                get(Urls.account(":account"), accounts::account),
+                get(Urls.ACCOUNTS, accounts::accounts),
+                post(Urls.ORDERS, accounts::order));
+    }
+
+    public void mount(Router router) {
+        for (Route route : routes) {
+            router.route(route.method(), route.path()).handler(http -> {
+                Request request = new Request(http);
+                request.guard(() -> route.handler().accept(request));
+            });
+        }
+        router.errorHandler(400, http -> fail(http, Problem.Kind.MALFORMED, "the address is malformed"));
+        router.errorHandler(404, http -> fail(http, Problem.Kind.NOT_FOUND, "see /v1/openapi.json for the addresses"));
+        router.errorHandler(405, http -> fail(http, Problem.Kind.WRONG_METHOD, "see /v1/openapi.json for the methods"));
+        router.errorHandler(500, http -> {
+            LOG.error("a request failed", http.failure());
+            fail(http, Problem.Kind.BUG, "its log has the cause");
+        });
+    }
+
+    @Override
+    public void close() {
+        backend.close();
+    }
+
+    private static void fail(RoutingContext http, Problem.Kind kind, String detail) {
+        new Request(http).fail(new Problem(kind, detail));
+    }
+
+    private static Route get(String path, Consumer<Request> handler) {
+        return new Route(HttpMethod.GET, path, handler);
+    }
+
+    private static Route post(String path, Consumer<Request> handler) {
+        return new Route(HttpMethod.POST, path, handler);
+    }
+}

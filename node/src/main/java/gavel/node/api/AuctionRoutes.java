@@ -1,0 +1,128 @@
+package gavel.node.api;
+
+import gavel.core.Self;
+import gavel.protocol.Listing;
+import gavel.protocol.Names;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Status;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
+import gavel.wire.Digest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What is public before the close: this process's status, the auctions and their listings. */
+final class AuctionRoutes {
+    private final Backend backend;
+    private final EncodedReplies listings = new EncodedReplies();
+
+    // The ledger's auctions as of one height, for the core's thread alone.
+    private long height = -1;
+    private List<AuctionInfo> all = List.of();
+    private final Map<String, AuctionInfo> byNameOrId = new HashMap<>();
+
+    AuctionRoutes(Backend backend) {
+        this.backend = backend;
+    }
+
+    /** The one answer that a process gives while it recovers. */
+    void status(Request request) {
+        request.on(backend.core(), () -> {
+            Self self = backend.validator().self();
+            List<Integer> voting = self.liveness().living().stream()
+                    .filter(validator -> validator == self.validator()
+                            ? self.active()
+                            : self.liveness().voting(validator))
+                    .toList();
+            request.reply(new Status(
+                    self.cluster().id(),
+                    self.validator(),
+                    self.shard(),
+                    self.host().wallNs(),
+                    self.active() && voting.size() >= self.cluster().quorum(),
+                    voting,
+                    backend.validator().log().leader(),
+                    backend.ledger().height()));
+        });
+    }
+
+    void auctions(Request request) {
+        int from = request.position("from");
+        backend.onCore(request, () -> {
+            refresh();
+            int end = Math.min(all.size(), from + Limits.AUCTIONS_PER_PAGE);
+            request.reply(new Replies.Auctions(
+                    all.subList(Math.min(from, end), end), Optional.of(end).filter(next -> next < all.size())));
+        });
+    }
+
+    void auction(Request request) {
+        String auction = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
+        backend.onCoreWhen(
+                request, () -> find(auction).hasEnded(), request.waitMs(), () -> request.reply(find(auction)));
+    }
+
+    void listing(Request request) {
+        Digest auction = request.auction();
+        backend.quickly(
+                request,
+                () -> listings.reply(
+                        request,
+                        auction,
+                        () -> backend.validator()
+                                .log()
+                                .archive()
+                                .listing(auction)
+                                .orElseThrow(() -> unknown(auction.toString()))));
+    }
+
+    /** On the core's thread. It throws unless there is such an auction. */
+    AuctionInfo find(String nameOrId) {
+        refresh();
+        AuctionInfo found = byNameOrId.get(nameOrId);
+        if (found == null) {
+            throw unknown(nameOrId);
+        }
+        return found;
+    }
+
+    private static Problem unknown(String auction) {
+        return new Problem(Problem.Kind.NOT_FOUND, "no auction " + auction + " is listed");
+    }
+
+    private void refresh() {
+        Ledger ledger = backend.ledger();
+        if (height != ledger.height()) {
+            height = ledger.height();
+            all = Stream.concat(
+                            ledger.ended().stream().map(AuctionRoutes::info),
+                            ledger.unsettled().stream().map(AuctionRoutes::info))
+                    .toList();
+            all.forEach(info -> byNameOrId.put(info.name(), info));
+            // Ids go in last, so that no name can hide one.
+            all.forEach(info -> byNameOrId.put(info.id().toString(), info));
+        }
+    }
+
+    private static AuctionInfo info(Ended ended) {
+        return new AuctionInfo(
+                ended.id(), ended.name(), ended.closeNs(), ended.lots(), ended.stage(), ended.cancelled());
+    }
+
+    private static AuctionInfo info(Auction auction) {
+        Listing listing = auction.listing();
+        return new AuctionInfo(
+                auction.id(),
+                listing.name(),
+                listing.closeNs(),
+                listing.lots().size(),
+                auction.stage(),
+                Optional.empty());
+    }
+}

@@ -1,0 +1,49 @@
+package gavel.node.api;
+
+import java.util.Locale;
+
+/** Ends a request with an RFC 9457 error. Clients compare details across validators, so a detail names no process. */
+final class Problem extends RuntimeException {
+    static final String MEDIA_TYPE = "application/problem+json";
+
+    private static final long serialVersionUID = 1;
+
+    enum Kind {
+        MALFORMED(400, "The request is malformed"),
+        UNAUTHORIZED(401, "The request needs a valid pass"),
+        FORBIDDEN(403, "The pass is not for this account"),
+        NOT_FOUND(404, "There is no such thing"),
+        WRONG_METHOD(405, "The address does not take this method"),
+        TOO_SLOW(408, "The body did not arrive in time"),
+        CANCELLED(410, "The auction was cancelled"),
+        TOO_LARGE(413, "The request is too large"),
+        WRONG_SHARD(421, "The account lives in another shard"),
+        BUG(500, "The validator failed"),
+        BUSY(503, "This validator has more than it can take now"),
+        NOT_READY(503, "This validator cannot answer yet");
+
+        private final int status;
+        private final String title;
+
+        Kind(int status, String title) {
+            this.status = status;
+            this.title = title;
+        }
+    }
+
+    record Body(String type, String title, int status, String detail) {}
+
+    private final Kind kind;
+    private final String detail;
+
+    Problem(Kind kind, String detail) {
+        super(detail, null, false, false);
+        this.kind = kind;
+        this.detail = detail;
+    }
+
+    Body body() {
+        String name = kind.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return new Body("urn:gavel:problem:" + name, kind.title, kind.status, detail);
+    }
+}

@@ -1,0 +1,166 @@
+package gavel.node.api;
+
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Urls;
+import gavel.protocol.file.Json;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import io.netty.buffer.Unpooled;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * One HTTP request. Read its parameters on its event loop, where its route starts; reply from any thread. Only the
+ * first reply counts.
+ */
+final class Request {
+    private static final CharSequence WIRE = HttpHeaders.createOptimized(Urls.WIRE_TYPE);
+    private static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+
+    private final RoutingContext http;
+    private final Context loop;
+    private final boolean wantsWire;
+
+    Request(RoutingContext http) {
+        this.http = http;
+        this.loop = http.vertx().getOrCreateContext();
+        String accept = http.request().getHeader(HttpHeaders.ACCEPT);
+        this.wantsWire = accept != null && accept.contains(Urls.WIRE_TYPE);
+    }
+
+    /** Runs a parser, whose IllegalArgumentException is the client's fault. */
+    static <T> T parse(String what, Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (IllegalArgumentException e) {
+            throw new Problem(Problem.Kind.MALFORMED, what + ": " + e.getMessage());
+        }
+    }
+
+    RoutingContext http() {
+        return http;
+    }
+
+    boolean wantsWire() {
+        return wantsWire;
+    }
+
+    String path(String name) {
+        return Objects.requireNonNull(http.pathParam(name));
+    }
+
+    Digest auction() {
+        return parse("the auction id is not 64 hex digits", () -> Digest.fromHex(path("auction")));
+    }
+
+    /** A parameter of the path or the query. */
+    Optional<String> text(String name) {
+        return parse("the query", () -> Optional.ofNullable(http.request().getParam(name)));
+    }
+
+    /** A whole number from 0 to {@code most}. */
+    Optional<Integer> number(String name, int most) {
+        return text(name).map(text -> {
+            if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) > most) {
+                throw new Problem(Problem.Kind.MALFORMED, name + " must be a whole number from 0 to " + most);
+            }
+            return Integer.parseInt(text);
+        });
+    }
+
+    /** Where a list starts. */
+    int position(String name) {
+        return number(name, Integer.MAX_VALUE / 2).orElse(0);
+    }
+
+    int waitMs() {
+        return number("waitMs", Limits.LONGEST_WAIT_MS).orElse(0);
+    }
+
+    /** Runs {@code step} here, and turns a {@link Problem} from it into the reply. */
+    void guard(Runnable step) {
+        try {
+            step.run();
+        } catch (Problem problem) {
+            fail(problem);
+        }
+    }
+
+    /** The same on another thread. */
+    void on(Executor executor, Runnable step) {
+        try {
+            executor.execute(() -> guard(step));
+        } catch (RejectedExecutionException e) {
+            fail(new Problem(Problem.Kind.BUSY, "too many requests are waiting"));
+        }
+    }
+
+    void onLoop(Runnable step) {
+        loop.runOnContext(_ -> guard(step));
+    }
+
+    /** Runs {@code step} on the request's loop after a wait. Returns what cancels it. */
+    Runnable after(long delayMs, Runnable step) {
+        Vertx vertx = http.vertx();
+        long timer = vertx.setTimer(Math.max(1, delayMs), _ -> onLoop(step));
+        return () -> vertx.cancelTimer(timer);
+    }
+
+    byte[] encode(Object value) {
+        return wantsWire ? Wire.encode(value) : Json.encode(value);
+    }
+
+    /** Encodes on the event loop, which suits a small reply from the core's thread. */
+    void reply(Object value) {
+        onLoop(() -> end(200, wantsWire ? WIRE : JSON, encode(value)));
+    }
+
+    /** Sends what {@link #encode} made, without copying it. */
+    void replyEncoded(byte[] body) {
+        onLoop(() -> end(200, wantsWire ? WIRE : JSON, body));
+    }
+
+    /** Says that what was asked for does not exist yet. */
+    void replyNotYet() {
+        onLoop(() -> {
+            if (isOpen()) {
+                http.response().setStatusCode(204).end();
+            }
+        });
+    }
+
+    void fail(Problem problem) {
+        Problem.Body body = problem.body();
+        onLoop(() -> {
+            if (isOpen() && body.status() == 503) {
+                http.response().putHeader(HttpHeaders.RETRY_AFTER, "1");
+            } else if (isOpen() && body.status() == 401) {
+                http.response().putHeader("www-authenticate", "Gavel");
+            }
+            end(body.status(), Problem.MEDIA_TYPE, Json.encode(body));
+        });
+    }
+
+    private boolean isOpen() {
+        HttpServerResponse response = http.response();
+        return !response.ended() && !response.closed();
+    }
+
+    private void end(int status, CharSequence type, byte[] body) {
+        if (isOpen()) {
+            http.response()
+                    .setStatusCode(status)
+                    .putHeader(HttpHeaders.CONTENT_TYPE, type)
+                    .end(BufferInternal.buffer(Unpooled.wrappedBuffer(body)));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package gavel.node.api;
+
+import gavel.core.tally.Published;
+import gavel.core.tally.Results;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Replies;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.ProvedPage;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+
+/** Results and revealed rows. A reader may wait here for a result, which costs nothing until there is one. */
+final class ResultRoutes {
+    private static final int MOST_WAITING = 40_000;
+
+    private final Backend backend;
+    private final AuctionRoutes auctions;
+    private final Results results;
+    private final EncodedReplies whole = new EncodedReplies();
+    private final Map<Request, Waiter> waiting = new ConcurrentHashMap<>();
+
+    private record Waiter(Digest auction, Consumer<Published> answer) {}
+
+    ResultRoutes(Backend backend, AuctionRoutes auctions) {
+        this.backend = backend;
+        this.auctions = auctions;
+        this.results = backend.validator().results();
+        results.subscribe(auction -> ForkJoinPool.commonPool().execute(() -> wake(auction)));
+    }
+
+    void result(Request request) {
+        Digest auction = request.auction();
+        await(request, published -> whole.reply(request, auction, published::result));
+    }
+
+    void lot(Request request) {
+        int lot = request.position("lot");
+        await(request, published -> request.reply(published.lot(checked(lot, published))));
+    }
+
+    void rows(Request request) {
+        int lot = request.position("lot");
+        int page = request.position("page");
+        var lastLot = request.number("lastLot", Integer.MAX_VALUE);
+        await(
+                request,
+                published -> backend.slowly(request, () -> {
+                    int last = checked(lastLot.orElse(published.lots() - 1), published);
+                    results.pages(published.result().auction(), checked(lot, published), page, last, Limits.PAGES)
+                            .ifPresentOrElse(
+                                    pages -> request.replyEncoded(request.encode(run(pages, last))),
+                                    request::replyNotYet);
+                }));
+    }
+
+    private static Replies.Pages run(List<ProvedPage> pages, int lastLot) {
+        if (pages.isEmpty()) {
+            throw new Problem(Problem.Kind.NOT_FOUND, "these lots have no such page");
+        }
+        return new Replies.Pages(pages, Replies.Place.after(pages.getLast().page(), lastLot));
+    }
+
+    private static int checked(int lot, Published published) {
+        if (lot >= published.lots()) {
+            throw new Problem(Problem.Kind.NOT_FOUND, "the auction's lots are numbered 0 to " + (published.lots() - 1));
+        }
+        return lot;
+    }
+
+    /** Answers on a reader's thread once there is a result, or says "not yet" when the request's wait is over. */
+    private void await(Request request, Consumer<Published> answer) {
+        Waiter waiter = new Waiter(request.auction(), answer);
+        int waitMs = request.waitMs();
+        backend.quickly(
+                request,
+                () -> results.published(waiter.auction())
+                        .ifPresentOrElse(answer, () -> backend.onCore(request, () -> park(request, waiter, waitMs))));
+    }
+
+    /** On the core's thread, which is also the one that publishes. */
+    private void park(Request request, Waiter waiter, int waitMs) {
+        AuctionInfo info = auctions.find(waiter.auction().toString());
+        if (info.stage() == Stage.CANCELLED) {
+            throw new Problem(
+                    Problem.Kind.CANCELLED,
+                    "the auction was cancelled: " + info.reason().orElseThrow());
+        }
+        if (waiting.size() >= MOST_WAITING) {
+            throw new Problem(Problem.Kind.BUSY, "too many readers are waiting");
+        }
+        waiting.put(request, waiter);
+        // The result may have come since the first look.
+        look(request, waiter);
+        request.onLoop(() -> request.after(waitMs, () -> {
+            if (waiting.remove(request) != null) {
+                request.replyNotYet();
+            }
+        }));
+    }
+
+    private void wake(Digest auction) {
+        waiting.forEach((request, waiter) -> {
+            if (waiter.auction().equals(auction)) {
+                look(request, waiter);
+            }
+        });
+    }
+
+    private void look(Request request, Waiter waiter) {
+        backend.quickly(
+                request,
+                () -> results.published(waiter.auction())
+                        .filter(_ -> waiting.remove(request) != null)
+                        .ifPresent(waiter.answer()));
+    }
+}
