@@ -57,6 +57,7 @@ public abstract class Action implements Callable<Integer> {
     }
 
     /** A progress bar, which shows only on a terminal. */
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
     protected final ProgressBar progress(String task, long total) {
         ProgressBarBuilder bar = new ProgressBarBuilder()
                 .setTaskName(task)

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.cli.validator.ValidatorCommand;
 import gavel.node.Jvm;
 import gavel.node.Release;
 import picocli.CommandLine;
@@ -17,7 +18,9 @@ import picocli.CommandLine.ScopeType;
             "",
             "Exit codes: 0 done, 1 refused or a check failed, 2 bad input, 3 the cluster cannot answer now, 70 a bug."
         },
-        subcommands = {})
+        subcommands = {
+            ValidatorCommand.class,
+        })
 public final class Gavel {
     @Option(
             names = {"-h", "--help"},

@@ -1,0 +1,25 @@
+package gavel.cli.validator;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.node.Node;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "run",
+        description = "Run one process until it is stopped. It exits with 1, and says why, if it can no longer vote.",
+        footer = "  gavel validator run /etc/gavel/validator.json")
+final class Run extends Action {
+    @Mixin
+    private ConfigParameter config;
+
+    @Override
+    protected Exit run() throws IOException {
+        Node node = Node.start(config.read());
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        node.awaitStop();
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands of a validator's administrator. */
+package gavel.cli.validator;

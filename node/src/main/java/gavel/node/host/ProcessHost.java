@@ -1,0 +1,66 @@
+package gavel.node.host;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Store;
+import gavel.core.message.Message;
+import gavel.node.net.Network;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The core's world in a real process. */
+public record ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, RandomGenerator random)
+        implements Host {
+    public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store) {
+        this(core, pool, network, store, new SecureRandom());
+    }
+
+    public static long systemWallNs() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000_000L + now.getNano();
+    }
+
+    @Override
+    public long wallNs() {
+        return systemWallNs();
+    }
+
+    @Override
+    public long monotonicNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void after(Duration delay, Runnable action) {
+        core.after(delay, action);
+    }
+
+    @Override
+    public void send(List<Peer> to, Message message) {
+        network.send(to, message, message.bulk());
+    }
+
+    @Override
+    public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
+        pool.at(priority).execute(() -> {
+            try {
+                T result = job.get();
+                core.execute(() -> then.accept(result));
+            } catch (RuntimeException | Error failure) {
+                core.execute(() -> {
+                    throw failure;
+                });
+            }
+        });
+    }
+
+    @Override
+    public int workers() {
+        return pool.count();
+    }
+}

@@ -1,0 +1,2 @@
+/** The real clock and threads under the core. */
+package gavel.node.host;

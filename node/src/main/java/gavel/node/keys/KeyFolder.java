@@ -1,0 +1,151 @@
+package gavel.node.keys;
+
+import gavel.crypto.dkg.Transcript;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.node.net.TlsIdentity;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.KeyFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One organisation's secrets: its identity, and its share of each key. It lives apart from the data, and outlasts it. */
+public final class KeyFolder {
+    static final FileFormat<Identity> IDENTITY = new FileFormat<>("identity", 1, Identity.class, true);
+    static final FileFormat<Share> SHARE = new FileFormat<>("share", 1, Share.class, true);
+    static final String IDENTITY_FILE = "identity.json";
+
+    public record Identity(KeyFile signing, TlsIdentity tls) {}
+
+    /** All that one ceremony gave this validator. */
+    public record Share(ClusterFile cluster, Transcript transcript, KeyShare share) {}
+
+    private final Path path;
+    private final Identity identity;
+
+    private KeyFolder(Path path, Identity identity) {
+        this.path = path;
+        this.identity = identity;
+    }
+
+    /** Makes a new identity for a validator on this machine alone. */
+    public static KeyFolder create(Path path) {
+        return create(path, List.of("localhost", "127.0.0.1"));
+    }
+
+    /** Makes a new identity, whose certificate names {@code hosts}. Fails if the folder has one. */
+    public static KeyFolder create(Path path, List<String> hosts) {
+        SecureRandom random = new SecureRandom();
+        return create(
+                path, new Identity(KeyFile.of(SigningKey.generate(random)), Certificates.generate(hosts, random)));
+    }
+
+    static KeyFolder create(Path path, Identity identity) {
+        IDENTITY.write(path.resolve(IDENTITY_FILE), identity);
+        return new KeyFolder(path, identity);
+    }
+
+    public static KeyFolder open(Path path) {
+        return new KeyFolder(path, IDENTITY.read(path.resolve(IDENTITY_FILE)));
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    public SigningKey signingKey() {
+        return identity.signing().key();
+    }
+
+    public TlsIdentity tls() {
+        return identity.tls();
+    }
+
+    Identity identity() {
+        return identity;
+    }
+
+    /** The public half, for the roster. */
+    public Roster.Member member(String name, List<Roster.Endpoint> endpoints) {
+        return new Roster.Member(name, identity.signing().publicKey(), tls().pin(), endpoints);
+    }
+
+    /** This identity's number on the roster. */
+    public int validatorIn(Roster roster) {
+        int validator = IntStream.rangeClosed(1, roster.members().size())
+                .filter(v ->
+                        roster.member(v).identity().equals(identity.signing().publicKey()))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the identity in " + path + " is not a member of " + roster.name()));
+        if (!roster.member(validator).tlsPin().equals(tls().pin())) {
+            throw new IllegalArgumentException(roster.name() + " pins another TLS key than the one in " + path);
+        }
+        return validator;
+    }
+
+    public KeyShare share(Cluster cluster) {
+        Path file = shareFile(cluster);
+        if (!Files.exists(file)) {
+            throw new IllegalArgumentException(
+                    file + " does not exist: join the ceremony, or restore the keys from a backup");
+        }
+        KeyShare share = SHARE.read(file).share();
+        if (share.validator() != validatorIn(cluster.roster()) || !share.belongsTo(cluster.key())) {
+            throw new IllegalArgumentException(file + " is not this validator's share of the cluster's key");
+        }
+        return share;
+    }
+
+    /** The shares of every ceremony that this identity has finished, oldest epoch first. */
+    public List<Share> shares() {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(file -> String.valueOf(file.getFileName()).matches("share-.*\\.json"))
+                    .map(SHARE::read)
+                    .sorted(Comparator.comparingInt(
+                            share -> share.cluster().roster().epoch()))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void add(Share share) {
+        SHARE.write(shareFile(share.cluster().cluster()), share);
+    }
+
+    /**
+     * Whether this shard's data folder has had its genesis. The mark is kept here because it must outlast the data: a
+     * second genesis would pass a lost disk off as one that has promised nothing.
+     */
+    public boolean hadGenesis(Cluster cluster, int shard) {
+        return Files.exists(genesisMark(cluster, shard));
+    }
+
+    public void markGenesis(Cluster cluster, int shard) {
+        DurableFiles.writeSecret(genesisMark(cluster, shard), new byte[0]);
+    }
+
+    private Path genesisMark(Cluster cluster, int shard) {
+        return path.resolve("begun-" + label(cluster) + "-shard-" + shard);
+    }
+
+    private Path shareFile(Cluster cluster) {
+        return path.resolve("share-" + label(cluster) + ".json");
+    }
+
+    private static String label(Cluster cluster) {
+        return cluster.roster().epoch() + "-" + cluster.id().toString().substring(0, 12);
+    }
+}

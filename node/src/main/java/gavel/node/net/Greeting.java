@@ -1,0 +1,129 @@
+package gavel.node.net;
+
+import gavel.core.Peer;
+import gavel.protocol.file.PinnedTrust;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a connection: the TLS handshake, which says which validator the other end is, and then a hello each way,
+ * which says which of its processes. If they agree, a {@link Connection} takes over.
+ */
+public final class Greeting extends ByteToMessageDecoder {
+    /** Changes when an older release could not understand this one's messages. */
+    public static final int PROTOCOL_VERSION = 1;
+
+    /** Long, because a whole cluster may be starting on one small machine. */
+    static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    public record Hello(int version, Digest purpose, int shard, boolean bulk) {
+        static final int SIZE = 4 + Digest.SIZE + 4 + 1;
+    }
+
+    private final Site site;
+    private final Sockets sockets;
+    private final @Nullable Link dialled;
+    private boolean ended;
+
+    /** {@code dialled} is the link that this end dialled for, or null if it accepted. */
+    Greeting(Site site, Sockets sockets, @Nullable Link dialled) {
+        this.site = site;
+        this.sockets = sockets;
+        this.dialled = dialled;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        var _ = context.executor()
+                .schedule(
+                        () -> fail(context, "it did not finish the handshake in time"),
+                        TIMEOUT.toMillis(),
+                        TimeUnit.MILLISECONDS);
+        var _ = context.channel()
+                .closeFuture()
+                .addListener(
+                        _ -> sockets.execute(() -> fail(context, "it closed the connection during the handshake")));
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            Hello hello =
+                    new Hello(PROTOCOL_VERSION, site.purpose(), site.self().shard(), dialled != null && dialled.bulk());
+            var _ = context.writeAndFlush(Unpooled.wrappedBuffer(Wire.encode(hello)));
+        }
+        super.userEventTriggered(context, event);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws IOException {
+        if (ended) {
+            in.skipBytes(in.readableBytes());
+        } else if (in.readableBytes() >= Hello.SIZE) {
+            Hello hello = Wire.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(Hello.SIZE)));
+            Peer peer = new Peer(validator(context), hello.shard());
+            check(hello, peer);
+            ended = true;
+            Link link = dialled != null ? dialled : sockets.link(peer, hello.bulk());
+            Connection connection = new Connection(context.channel(), link, sockets);
+            context.pipeline().addLast(connection).remove(this);
+            sockets.greeted(context.channel(), link, dialled != null);
+            link.connected(connection, dialled != null);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        fail(context, Sockets.describe(error));
+    }
+
+    /** Ends a connection that never got as far as its link. */
+    private void fail(ChannelHandlerContext context, String why) {
+        if (!ended) {
+            ended = true;
+            var _ = context.close();
+            if (dialled != null) {
+                dialled.dialFailed(why);
+            }
+        }
+    }
+
+    private int validator(ChannelHandlerContext context) throws IOException {
+        var session = context.pipeline().get(SslHandler.class).engine().getSession();
+        Digest pin = PinnedTrust.pin(session.getPeerCertificates()[0].getPublicKey());
+        return IntStream.rangeClosed(1, site.roster().members().size())
+                .filter(validator -> site.roster().member(validator).tlsPin().equals(pin))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void check(Hello hello, Peer peer) throws ProtocolException {
+        if (hello.version() != PROTOCOL_VERSION) {
+            throw new ProtocolException(
+                    "it speaks protocol %d, and this release speaks %d".formatted(hello.version(), PROTOCOL_VERSION));
+        }
+        if (!hello.purpose().equals(site.purpose())) {
+            throw new ProtocolException("it is in another cluster or ceremony");
+        }
+        boolean expected = dialled != null
+                ? peer.equals(dialled.peer())
+                : peer.shard() >= 0 && peer.shard() < site.roster().shards() && !peer.equals(site.self());
+        if (!expected) {
+            throw new ProtocolException("validator " + peer + " is at its address");
+        }
+    }
+}

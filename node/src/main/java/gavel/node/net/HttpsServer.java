@@ -1,0 +1,126 @@
+package gavel.node.net;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** The API's port: HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
+public final class HttpsServer implements AutoCloseable {
+    private static final int MAX_LOOPS = 8;
+    private static final int MAX_STREAMS = 10_000;
+    private static final int MAX_HEADER_BYTES = 8 << 10;
+    private static final int STREAM_WINDOW_BYTES = 1 << 20;
+    /** Clients connect in the quiet morning, and must not all have to connect again in the rush. */
+    private static final int IDLE_MINUTES = 30;
+    /** Kept for the store and the peers, which must go on working however many clients come. */
+    private static final int RESERVED_FILES = 1_500;
+
+    private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
+    private final Site site;
+    private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
+    private final long maxConnections = maxConnections();
+    private final AtomicInteger connections = new AtomicInteger();
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setPreferNativeTransport(true)
+            .setEventLoopPoolSize(loops)
+            .setWorkerPoolSize(2)
+            .setUseDaemonThread(true)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+
+    public HttpsServer(Site site) {
+        this.site = site;
+    }
+
+    /** Opens the port. {@code routes} is called once for each event loop. */
+    public void listen(Consumer<Router> routes) throws IOException {
+        HttpServerOptions options = options();
+        Deployable server = _ -> {
+            Router router = Router.router(vertx);
+            routes.accept(router);
+            return vertx.createHttpServer(options)
+                    .connectionHandler(this::admit)
+                    // A client that hangs up or fails its handshake is no news, and could fill the log.
+                    .exceptionHandler(_ -> {})
+                    .requestHandler(router)
+                    .listen();
+        };
+        try {
+            vertx.deployVerticle(() -> server, new DeploymentOptions().setInstances(loops))
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException e) {
+            throw new IOException(
+                    "cannot listen for clients on %s:%d: %s"
+                            .formatted(options.getHost(), options.getPort(), Sockets.describe(e)),
+                    e);
+        }
+    }
+
+    public int connections() {
+        return connections.get();
+    }
+
+    @Override
+    public void close() {
+        vertx.close()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .completeOnTimeout(null, 3, TimeUnit.SECONDS)
+                .join();
+    }
+
+    private void admit(HttpConnection connection) {
+        connection.exceptionHandler(_ -> {}).closeHandler(_ -> connections.decrementAndGet());
+        if (connections.incrementAndGet() > maxConnections) {
+            var _ = connection.close();
+        }
+    }
+
+    private HttpServerOptions options() {
+        HttpServerOptions options = new HttpServerOptions()
+                .setHost(site.listenHost())
+                .setPort(site.endpoint(site.self()).apiPort())
+                .setAcceptBacklog(4096)
+                .setSsl(true)
+                .setUseAlpn(true)
+                .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
+                .setKeyCertOptions(KeyCertOptions.wrap(site.tls().keyManagers()))
+                .setTcpKeepAlive(true)
+                .setIdleTimeout(IDLE_MINUTES)
+                .setIdleTimeoutUnit(TimeUnit.MINUTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setHttp2ConnectionWindowSize(4 * STREAM_WINDOW_BYTES)
+                .setInitialSettings(new Http2Settings()
+                        .setMaxConcurrentStreams(MAX_STREAMS)
+                        .setMaxHeaderListSize(MAX_HEADER_BYTES)
+                        .setInitialWindowSize(STREAM_WINDOW_BYTES));
+        return OpenSSLEngineOptions.isAvailable() ? options.setSslEngineOptions(new OpenSSLEngineOptions()) : options;
+    }
+
+    private static long maxConnections() {
+        long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        return Math.min(
+                Math.max(files / 2, files - RESERVED_FILES),
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+    }
+}

@@ -1,0 +1,28 @@
+package gavel.node.net;
+
+import gavel.core.Peer;
+import gavel.protocol.Roster;
+import gavel.wire.Digest;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.Optional;
+
+/**
+ * One process's place in a roster.
+ *
+ * @param purpose the cluster or ceremony that both ends of a connection must be in
+ * @param listen the local address to listen on, if not the default
+ */
+public record Site(Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen) {
+    public Roster.Endpoint endpoint(Peer peer) {
+        return roster.member(peer.validator()).endpoints().get(peer.shard());
+    }
+
+    /** By default every interface, unless the roster itself keeps this process on the loopback. */
+    public String listenHost() {
+        String host = endpoint(self).host();
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        boolean loopback = host.equals("localhost") || (literal != null && literal.isLoopbackAddress());
+        return listen.orElse(loopback ? host : "0.0.0.0");
+    }
+}

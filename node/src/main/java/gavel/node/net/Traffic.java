@@ -1,0 +1,29 @@
+package gavel.node.net;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** Totals over all links since the process started. */
+public final class Traffic {
+    final LongAdder sentBytes = new LongAdder();
+    final LongAdder receivedBytes = new LongAdder();
+    final LongAdder dropped = new LongAdder();
+    final LongAdder malformed = new LongAdder();
+
+    public long sentBytes() {
+        return sentBytes.sum();
+    }
+
+    public long receivedBytes() {
+        return receivedBytes.sum();
+    }
+
+    /** Messages given up because a peer was out of reach or was not reading. */
+    public long dropped() {
+        return dropped.sum();
+    }
+
+    /** Messages from peers that could not be decoded. An honest peer sends none. */
+    public long malformed() {
+        return malformed.sum();
+    }
+}

@@ -1,0 +1,218 @@
+package gavel.node.store;
+
+import gavel.protocol.file.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One RocksDB database, tuned for large values that are written once. Every method blocks, and suits any thread. */
+public final class Database implements AutoCloseable {
+    /** Left in a folder when a read meets damage, so that the next start sets the folder aside. */
+    static final String DAMAGE_MARK = "DAMAGED";
+
+    public sealed interface Change {}
+
+    public record Put(byte[] key, byte[] value) implements Change {}
+
+    public record Delete(byte[] prefix) implements Change {}
+
+    private interface Use<T> {
+        T run() throws RocksDBException;
+    }
+
+    static {
+        loadLibrary();
+    }
+
+    private final Path folder;
+    private final Options options;
+    private final RocksDB rocks;
+    /** Native code would crash the process if it were called after the close. */
+    private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+
+    private boolean closed;
+
+    /** Opens the database in {@code folder}, or makes one. Only one process can have it open. */
+    public Database(Path folder) {
+        this.folder = folder;
+        this.options = options();
+        try {
+            DurableFiles.createFolder(folder);
+            this.rocks = RocksDB.open(options, folder.toString());
+        } catch (RocksDBException | IOException e) {
+            options.close();
+            throw failure("open", e);
+        }
+    }
+
+    /** Opening looks at the tables, but would miss a lost blob file until someone asked for a batch in it. */
+    void requireEveryFile() {
+        use("open", () -> {
+            for (String file : rocks.getLiveFiles(false).files) {
+                if (file.endsWith(".blob") && !Files.exists(Path.of(folder + file))) {
+                    throw new RocksDBException(file + " is gone", new Status(Status.Code.Corruption, null, null));
+                }
+            }
+            return true;
+        });
+    }
+
+    /** Applies all the changes or none. */
+    public void write(List<? extends Change> changes, boolean sync) {
+        use("write to", () -> {
+            try (WriteBatch batch = new WriteBatch();
+                    WriteOptions how = new WriteOptions().setSync(sync)) {
+                for (Change change : changes) {
+                    switch (change) {
+                        case Put(byte[] key, byte[] value) -> batch.put(key, value);
+                        case Delete(byte[] prefix) -> batch.deleteRange(prefix, end(prefix));
+                    }
+                }
+                rocks.write(how, batch);
+            }
+            return true;
+        });
+    }
+
+    public Optional<byte[]> get(byte[] key) {
+        return use("read", () -> Optional.ofNullable(rocks.get(key)));
+    }
+
+    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        use("read", () -> {
+            try (Slice end = new Slice(end(prefix));
+                    ReadOptions how = new ReadOptions().setIterateUpperBound(end);
+                    RocksIterator rows = rocks.newIterator(how)) {
+                for (rows.seek(prefix); rows.isValid(); rows.next()) {
+                    visitor.accept(rows.key(), rows.value());
+                }
+                rows.status();
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public void close() {
+        lifetime.writeLock().lock();
+        try {
+            closed = true;
+            rocks.close();
+            options.close();
+        } finally {
+            lifetime.writeLock().unlock();
+        }
+    }
+
+    private <T> T use(String verb, Use<T> use) {
+        lifetime.readLock().lock();
+        try {
+            if (closed) {
+                throw new IllegalStateException("the store in " + folder + " is closed");
+            }
+            return use.run();
+        } catch (RocksDBException e) {
+            StoreException failure = failure(verb, e);
+            if (failure.damage()) {
+                DurableFiles.write(folder.resolve(DAMAGE_MARK), (e + "\n").getBytes(StandardCharsets.UTF_8));
+            }
+            throw failure;
+        } finally {
+            lifetime.readLock().unlock();
+        }
+    }
+
+    private StoreException failure(String verb, Exception cause) {
+        boolean damage = cause instanceof RocksDBException e
+                && e.getStatus() != null
+                && (e.getStatus().getCode() == Status.Code.Corruption
+                        || String.valueOf(e.getMessage()).contains("No such file or directory"));
+        String why = String.valueOf(cause.getMessage()).contains("LOCK")
+                ? "another process has it open"
+                : cause instanceof RocksDBException ? cause.getMessage() : cause.toString();
+        return new StoreException("cannot " + verb + " the store in " + folder + ": " + why, damage, cause);
+    }
+
+    /** The first key after all that start with {@code prefix}. No key starts with the byte 0xff. */
+    private static byte[] end(byte[] prefix) {
+        int length = prefix.length;
+        while (length > 0 && prefix[length - 1] == -1) {
+            length--;
+        }
+        if (length == 0) {
+            return new byte[] {-1};
+        }
+        byte[] end = Arrays.copyOf(prefix, length);
+        end[length - 1]++;
+        return end;
+    }
+
+    private static Options options() {
+        return new Options()
+                .setCreateIfMissing(true)
+                // A torn tail is what a power cut leaves, and dropping it keeps a prefix of the writes.
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                // Batches go to blob files, which compaction never rewrites. Ciphertexts do not compress.
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(2 << 10)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(16 << 20)
+                .setMaxWriteBufferNumber(8)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0SlowdownWritesTrigger(200)
+                .setLevel0StopWritesTrigger(400)
+                // A vote's sync would otherwise queue behind the writing out of a whole file.
+                .setBytesPerSync(1 << 20)
+                .setMemtableMaxRangeDeletions(1_000)
+                .setMaxOpenFiles(512)
+                .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(16 << 10))
+                .setAvoidFlushDuringShutdown(true)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2);
+    }
+
+    /** RocksDB deletes its 17 MB temporary copy only at a clean exit, so every crash would leave one behind. */
+    private static void loadLibrary() {
+        try {
+            Path folder = Files.createTempDirectory("gavel-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+                RocksDB.loadLibrary();
+            } finally {
+                try (Stream<Path> files = Files.list(folder)) {
+                    for (Path file : files.toList()) {
+                        Files.delete(file);
+                    }
+                }
+                Files.delete(folder);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

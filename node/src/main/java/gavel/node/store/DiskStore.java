@@ -1,0 +1,177 @@
+package gavel.node.store;
+
+import gavel.core.Store;
+import gavel.node.store.Database.Change;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The core's store. Writes queue for one thread, which commits all that are waiting with one sync. A caller that gets
+ * too far ahead of the disk is made to wait. After any failure nothing more is written and no action runs.
+ */
+public final class DiskStore implements Store, AutoCloseable {
+    private static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 16 << 20, 128 << 20);
+    /** So that a vote does not wait for large writes that were queued after it. */
+    private static final long MAX_GROUP_BYTES = 4 << 20;
+
+    private static final int OVERHEAD_BYTES = 64;
+
+    private record Step(@Nullable Change change, @Nullable Runnable action, long bytes) {}
+
+    private final Database database;
+    private final Executor core;
+    private final Consumer<Throwable> onFailure;
+    private final LongConsumer onSyncNs;
+    private final Queue<Step> steps = new ArrayDeque<>();
+    private final Thread writer;
+    private long queuedBytes;
+    private boolean stopped;
+
+    /** Takes over the database. {@code onSyncNs} is told how long each synced commit took. */
+    public DiskStore(Database database, Executor core, Consumer<Throwable> onFailure, LongConsumer onSyncNs) {
+        this.database = database;
+        this.core = core;
+        this.onFailure = onFailure;
+        this.onSyncNs = onSyncNs;
+        this.writer = Thread.ofPlatform().name("store").daemon().start(this::writeUntilStopped);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        queue(new Step(new Database.Put(key, value), null, OVERHEAD_BYTES + key.length + value.length));
+    }
+
+    @Override
+    public void delete(byte[] prefix) {
+        queue(new Step(new Database.Delete(prefix), null, OVERHEAD_BYTES + prefix.length));
+    }
+
+    @Override
+    public void afterSync(Runnable action) {
+        queue(new Step(null, action, OVERHEAD_BYTES));
+    }
+
+    @Override
+    public Optional<byte[]> get(byte[] key) {
+        try {
+            return database.get(key);
+        } catch (StoreException e) {
+            throw failed(e);
+        }
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        try {
+            database.scan(prefix, visitor);
+        } catch (StoreException e) {
+            throw failed(e);
+        }
+    }
+
+    public synchronized long queuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Drops what is still queued, as a crash would, and closes the database. */
+    @Override
+    public void close() {
+        stop();
+        try {
+            writer.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        database.close();
+    }
+
+    private synchronized void queue(Step step) {
+        while (queuedBytes > MAX_QUEUED_BYTES && !stopped) {
+            await();
+        }
+        if (!stopped) {
+            steps.add(step);
+            queuedBytes += step.bytes();
+            notifyAll();
+        }
+    }
+
+    private synchronized List<Step> nextGroup() {
+        while (steps.isEmpty() && !stopped) {
+            await();
+        }
+        List<Step> group = new ArrayList<>();
+        long bytes = 0;
+        while (!stopped && !steps.isEmpty() && bytes < MAX_GROUP_BYTES) {
+            group.add(steps.remove());
+            bytes += group.getLast().bytes();
+        }
+        queuedBytes -= bytes;
+        notifyAll();
+        return group;
+    }
+
+    private void writeUntilStopped() {
+        try {
+            boolean unsynced = false;
+            for (List<Step> group = nextGroup(); !group.isEmpty(); group = nextGroup()) {
+                unsynced = commit(group, unsynced);
+            }
+        } catch (RuntimeException | Error e) {
+            failed(e);
+        }
+    }
+
+    /** Returns whether any write is left unsynced. */
+    private boolean commit(List<Step> group, boolean unsynced) {
+        List<Change> changes = new ArrayList<>();
+        List<Runnable> actions = new ArrayList<>();
+        for (Step step : group) {
+            if (step.change() != null) {
+                changes.add(step.change());
+            } else if (step.action() != null) {
+                actions.add(step.action());
+            }
+        }
+        if (actions.isEmpty()) {
+            database.write(changes, false);
+            return true;
+        }
+        if (unsynced || !changes.isEmpty()) {
+            long startNs = System.nanoTime();
+            database.write(changes, true);
+            onSyncNs.accept(System.nanoTime() - startNs);
+        }
+        core.execute(() -> actions.forEach(Runnable::run));
+        return false;
+    }
+
+    private <T extends Throwable> T failed(T failure) {
+        stop();
+        onFailure.accept(failure);
+        return failure;
+    }
+
+    private synchronized void stop() {
+        stopped = true;
+        notifyAll();
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // Each caller loops.
+    private synchronized void await() {
+        try {
+            wait();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted while waiting for the store", e);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package gavel.node.watch;
+
+import gavel.core.Validator;
+import gavel.node.host.CoreThread;
+import gavel.node.net.Network;
+import gavel.protocol.file.Json;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
+public final class Monitor {
+    private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final Duration STUCK = Duration.ofSeconds(10);
+    /** A busy network delays heartbeats too, so skew must last this many looks before it is an alarm. */
+    private static final int SKEWED_LOOKS = 20;
+
+    private final Validator validator;
+    private final CoreThread core;
+    private final Network<?> network;
+    private volatile Health health;
+    private volatile long lookedNs = System.nanoTime();
+    private volatile long lateNs;
+    private int skewedLooks;
+
+    /** Call it before the core thread starts. */
+    public Monitor(Validator validator, CoreThread core, Network<?> network) {
+        this.validator = validator;
+        this.core = core;
+        this.network = network;
+        this.health = Health.of(validator, network.links());
+        core.after(PERIOD, this::look);
+    }
+
+    public Health health() {
+        return health;
+    }
+
+    /** How long the core thread's queue is, in time. */
+    public long coreDelayNs() {
+        return Math.max(lateNs, System.nanoTime() - lookedNs - PERIOD.toNanos());
+    }
+
+    public void mount(Router router) {
+        router.get("/health").handler(request -> reply(request, true));
+        router.get("/health/live").handler(request -> reply(request, live()));
+        router.get("/health/ready").handler(request -> reply(request, live() && health.ready()));
+    }
+
+    private boolean live() {
+        return coreDelayNs() < STUCK.toNanos();
+    }
+
+    private void reply(RoutingContext request, boolean well) {
+        var _ = request.response()
+                .setStatusCode(well ? 200 : 503)
+                .putHeader("content-type", "application/json")
+                .putHeader("cache-control", "no-store")
+                .end(Buffer.buffer(Json.encode(health)));
+    }
+
+    private void look() {
+        long nowNs = System.nanoTime();
+        lateNs = Math.max(0, nowNs - lookedNs - PERIOD.toNanos());
+        lookedNs = nowNs;
+        Health before = health;
+        Health now = Health.of(validator, network.links());
+        health = now;
+        if (now.active() && !before.active()) {
+            LOG.info("recovery has ended; voting from log height {}", now.logHeight());
+        }
+        if (before.refilling() && !now.refilling()) {
+            LOG.info("the empty disk has been refilled");
+        }
+        if (before.active() && now.voting() < now.quorum() && before.voting() >= now.quorum()) {
+            LOG.warn("only {} validators are heard voting, and {} are needed", now.voting(), now.quorum());
+        } else if (before.active() && now.voting() >= now.quorum() && before.voting() < now.quorum()) {
+            LOG.info("a quorum is heard voting");
+        }
+        watchClock(now);
+        core.after(PERIOD, this::look);
+    }
+
+    private void watchClock(Health now) {
+        if (!now.skewed() && skewedLooks >= SKEWED_LOOKS) {
+            LOG.info("the clock agrees with the other validators' again");
+        }
+        skewedLooks = now.skewed() ? skewedLooks + 1 : 0;
+        if (skewedLooks == SKEWED_LOOKS) {
+            LOG.warn(
+                    "the clock is {} ms {} the other validators'; check time synchronisation",
+                    Math.abs(now.clockAheadMs()),
+                    now.clockAheadMs() > 0 ? "ahead of" : "behind");
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package gavel.node.host;
+
+import static gavel.node.LocalRoster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+
+class CoreThreadTest {
+    private final Queue<String> events = new ConcurrentLinkedQueue<>();
+
+    @Test
+    void aTimerRunsAfterWhatWasWaitingAndNotEarly() throws InterruptedException {
+        try (CoreThread core = new CoreThread(failure -> events.add(failure.toString()))) {
+            long startNs = System.nanoTime();
+            core.execute(() -> {
+                core.after(Duration.ZERO, () -> events.add("at once"));
+                core.after(
+                        Duration.ofMillis(30),
+                        () -> events.add(System.nanoTime() - startNs >= 30_000_000 ? "later" : "early"));
+                events.add("first");
+            });
+            core.execute(() -> events.add("waiting"));
+            core.start(() -> {});
+            await("all run", () -> events.size() == 4);
+        }
+        assertThat(events).containsExactly("first", "waiting", "at once", "later");
+    }
+
+    @Test
+    void nothingRunsAfterAFailure() throws InterruptedException {
+        try (CoreThread core = new CoreThread(failure -> events.add(failure.getMessage()))) {
+            core.execute(() -> {
+                throw new IllegalStateException("broken");
+            });
+            core.execute(() -> events.add("a vote"));
+            core.start(() -> {});
+            await("the failure", () -> !events.isEmpty());
+        }
+        assertThat(events).containsExactly("broken");
+    }
+}

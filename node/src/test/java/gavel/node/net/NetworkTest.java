@@ -1,0 +1,196 @@
+package gavel.node.net;
+
+import static gavel.node.LocalRoster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Peer;
+import gavel.core.message.Message;
+import gavel.node.LocalRoster;
+import gavel.node.host.CoreThread;
+import gavel.node.keys.KeyFolder;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NetworkTest {
+    private static final Peer ONE = new Peer(1, 0);
+    private static final Peer TWO = new Peer(2, 0);
+    private static final Peer THREE = new Peer(3, 1);
+
+    public record Note(int number, byte[] body) {}
+
+    private record Heard(Peer from, Note note) {}
+
+    @TempDir
+    Path folder;
+
+    private LocalRoster roster;
+    private final List<Network<?>> networks = new ArrayList<>();
+    private final Queue<Heard> heard = new ConcurrentLinkedQueue<>();
+
+    @BeforeEach
+    void makeRoster() {
+        roster = LocalRoster.create(folder, 3, 2, 2);
+    }
+
+    @AfterEach
+    void closeAll() {
+        networks.forEach(Network::close);
+    }
+
+    @Test
+    void carriesEverySizeInOrderAndNamesTheSender() throws Exception {
+        start(roster.site(ONE), Runnable::run);
+        Network<Note> sender = start(roster.site(THREE), Runnable::run);
+        int[] sizes = {0, 1, 65_527, 65_528, 65_529, 1 << 20, 3, Message.MAX_BYTES - 8};
+        List<Note> notes = IntStream.range(0, sizes.length)
+                .mapToObj(i -> note(i, sizes[i]))
+                .toList();
+        notes.forEach(note -> sender.send(List.of(ONE), note, true));
+        sender.flush();
+
+        await("all arrive", () -> heard.size() == notes.size());
+        assertThat(heard).allMatch(it -> it.from().equals(THREE));
+        for (Note note : notes) {
+            assertThat(Arrays.equals(heard.remove().note().body(), note.body())).isTrue();
+        }
+    }
+
+    @Test
+    void losesNothingWhenBothEndsDialAtOnce() throws Exception {
+        Network<Note> one = start(roster.site(ONE), Runnable::run);
+        Network<Note> two = start(roster.site(TWO), Runnable::run);
+        for (int i = 0; i < 500; i++) {
+            send(one, TWO, note(i, 100));
+            send(two, ONE, note(i, 100));
+            Thread.sleep(i % 2);
+        }
+        await("all arrive", () -> heard.size() == 1000);
+    }
+
+    @Test
+    void findsAPeerThatStartsLateOrStartsAgain() throws Exception {
+        Network<Note> sender = start(roster.site(ONE), Runnable::run);
+        for (int life = 0; life < 2; life++) {
+            int number = life;
+            await(
+                    "it is missed",
+                    () -> send(sender, TWO, note(-1, 1)) && !problem(sender).isEmpty());
+            try (var _ = start(roster.site(TWO), Runnable::run)) {
+                await("it hears", () -> send(sender, TWO, note(number, 1)) && hasHeard(number));
+            }
+        }
+    }
+
+    @Test
+    void refusesAKeyThatIsNotPinnedAtEitherEnd() throws Exception {
+        Network<Note> honest = start(roster.site(ONE), Runnable::run);
+        TlsIdentity unpinned = KeyFolder.create(folder.resolve("other")).tls();
+        Network<Note> stranger =
+                start(new Site(roster.roster(), TWO, unpinned, Digest.ZERO, Optional.empty()), Runnable::run);
+        send(honest, TWO, note(1, 1));
+        send(stranger, ONE, note(2, 1));
+
+        await(
+                "both give up",
+                () -> !problem(honest).isEmpty() && !problem(stranger).isEmpty());
+        assertThat(problem(honest)).contains("not the one in the cluster file");
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void refusesAMemberAtAnothersAddressAndAnotherCluster() throws Exception {
+        Network<Note> honest = start(roster.site(ONE), Runnable::run);
+        TlsIdentity third = roster.site(THREE).tls();
+        try (var _ = start(new Site(roster.roster(), TWO, third, Digest.ZERO, Optional.empty()), Runnable::run)) {
+            await(
+                    "refusal",
+                    () -> send(honest, TWO, note(1, 1)) && problem(honest).contains("3/0 is at its address"));
+        }
+        Digest other = new Digest(1, 1, 1, 1);
+        start(new Site(roster.roster(), TWO, roster.site(TWO).tls(), other, Optional.empty()), Runnable::run);
+        await("refusal", () -> send(honest, TWO, note(1, 1)) && problem(honest).contains("another cluster"));
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void aReceiverThatHasStoppedFillsNobodysMemoryAndThenGoesOn() throws Exception {
+        try (CoreThread stalled = new CoreThread(Throwable::printStackTrace)) {
+            Network<Note> receiver = start(roster.site(ONE), stalled);
+            Network<Note> flooder = start(roster.site(TWO), Runnable::run);
+            Network<Note> other = start(roster.site(THREE), Runnable::run);
+            Note large = note(0, 256 << 10);
+            await(
+                    "the inbox fills",
+                    () -> send(flooder, ONE, large) && receiver.traffic().receivedBytes() >= 4 << 20);
+            IntStream.range(0, 2_000).forEach(_ -> send(flooder, ONE, large));
+
+            assertThat(flooder.traffic().dropped()).isPositive();
+            assertThat(flooder.links()).allMatch(link -> link.queuedBytes() < 17 << 20);
+            assertThat(receiver.traffic().receivedBytes()).isLessThan(5 << 20);
+
+            long before = receiver.traffic().receivedBytes();
+            send(other, ONE, note(1, 1));
+            await("another peer is still read", () -> receiver.traffic().receivedBytes() > before);
+            stalled.start(() -> {});
+            await("both are heard", () -> send(flooder, ONE, note(2, 1)) && hasHeard(1) && hasHeard(2));
+        }
+    }
+
+    @Test
+    void countsWhatItCannotDecodeAndKeepsTheLink() throws Exception {
+        Network<Note> receiver = start(roster.site(ONE), Runnable::run);
+        Network<byte[]> garbler = new Network<>(byte[].class, roster.site(TWO), Runnable::run, (_, _) -> {});
+        networks.add(garbler);
+        garbler.send(List.of(ONE), new byte[] {9}, false);
+        garbler.send(List.of(ONE), new byte[4], false);
+        garbler.flush();
+
+        await("the second, which happens to be a note", () -> hasHeard(4));
+        assertThat(receiver.traffic().malformed()).isEqualTo(1);
+    }
+
+    private Network<Note> start(Site site, Executor thread) throws IOException {
+        var network = new Network<>(Note.class, site, thread, (from, note) -> heard.add(new Heard(from, note)));
+        networks.add(network);
+        network.listen();
+        return network;
+    }
+
+    private boolean hasHeard(int number) {
+        return heard.stream().anyMatch(it -> it.note().number() == number);
+    }
+
+    private static boolean send(Network<Note> network, Peer to, Note note) {
+        network.send(List.of(to), note, false);
+        network.flush();
+        return true;
+    }
+
+    private static String problem(Network<Note> network) {
+        return network.links().stream()
+                .filter(link -> !link.bulk())
+                .flatMap(link -> link.problem().stream())
+                .findFirst()
+                .orElse("");
+    }
+
+    private static Note note(int number, int size) {
+        byte[] body = new byte[size];
+        new Random(number).nextBytes(body);
+        return new Note(number, body);
+    }
+}

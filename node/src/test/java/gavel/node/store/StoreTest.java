@@ -1,0 +1,184 @@
+package gavel.node.store;
+
+import static gavel.node.LocalRoster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.core.Peer;
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.sign.SigningKey;
+import gavel.node.LocalRoster;
+import gavel.protocol.Cluster;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreTest {
+    private static final Peer SELF = new Peer(1, 0);
+    private static final int LARGE = 10_000;
+
+    @TempDir
+    Path folder;
+
+    private Cluster cluster;
+    private DataFolder data;
+    private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+
+    @BeforeEach
+    void makeCluster() {
+        Random random = new Random(1);
+        var keys = List.of(SigningKey.generate(random), SigningKey.generate(random));
+        cluster = new Cluster(
+                LocalRoster.create(folder, 2, 2, 1).roster(),
+                Ceremony.runInMemory(Digest.ZERO, 2, keys, random).getFirst().key());
+        data = new DataFolder(folder.resolve("data"));
+    }
+
+    @Test
+    void runsActionsInOrderOnceTheirWritesCanBeRead() throws Exception {
+        Queue<Integer> synced = new ConcurrentLinkedQueue<>();
+        try (DiskStore store = open()) {
+            for (int i = 0; i < 250; i++) {
+                int number = i;
+                store.put(key(1, number), new byte[number % 10 == 0 ? 3 << 20 : 10]);
+                store.afterSync(() -> synced.add(store.get(key(1, number)).isPresent() ? number : -1));
+            }
+            await("all are synced", () -> synced.size() == 250);
+        }
+        assertThat(synced)
+                .containsExactlyElementsOf(IntStream.range(0, 250).boxed().toList());
+        try (DiskStore store = open()) {
+            assertThat(lastBytes(store, 1)).hasSize(250).isSorted();
+        }
+    }
+
+    @Test
+    void aPrefixCoversExactlyItsKeys() throws Exception {
+        try (DiskStore store = open()) {
+            for (int table : new int[] {254, 255}) {
+                IntStream.of(0, 127, 128, 255).forEach(row -> store.put(key(table, row), new byte[1]));
+            }
+            store.put(new byte[] {1}, new byte[1]);
+            store.delete(new byte[] {0, (byte) 255});
+            store.put(key(255, 7), new byte[1]);
+            sync(store);
+            assertThat(lastBytes(store, 254)).containsExactly(0, 127, 128, 255);
+            assertThat(lastBytes(store, 255)).containsExactly(7);
+            assertThat(store.get(new byte[] {1})).isPresent();
+        }
+    }
+
+    @Test
+    void aTornTailLeavesAPrefix() throws Exception {
+        fill();
+        try (var log = new RandomAccessFile(file(".log").toFile(), "rw")) {
+            log.setLength(log.length() - LARGE / 2);
+        }
+        try (DiskStore store = open()) {
+            assertThat(lastBytes(store, 1)).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+        }
+    }
+
+    @Test
+    void aStoreThatCannotBeOpenedIsSetAside() throws Exception {
+        for (String lost : List.of("CURRENT", ".sst", ".blob")) {
+            fill();
+            open().close();
+            Files.delete(file(lost));
+            assertComesBackEmpty();
+        }
+    }
+
+    @Test
+    void damageFoundByAReadStopsTheStoreAndSetsItAside() throws Exception {
+        fill();
+        open().close();
+        try (var blobs = new RandomAccessFile(file(".blob").toFile(), "rw")) {
+            blobs.seek(LARGE / 2);
+            blobs.write(1);
+        }
+        List<String> ran = new ArrayList<>();
+        try (DiskStore store = open()) {
+            assertThatThrownBy(() -> store.get(key(1, 0))).isInstanceOf(StoreException.class);
+            store.afterSync(() -> ran.add("a vote"));
+        }
+        assertThat(ran).isEmpty();
+        assertThat(failures).singleElement().matches(failure -> ((StoreException) failure).damage());
+        assertComesBackEmpty();
+    }
+
+    @Test
+    void refusesAnotherOwnerAndASecondProcessAndTouchesNothing() throws Exception {
+        fill();
+        assertThatThrownBy(() -> data.open(cluster, new Peer(2, 0)))
+                .hasMessageContaining("holds the data of validator 1, shard 0");
+        try (DiskStore store = open()) {
+            assertThatThrownBy(this::open).hasMessageContaining("another process has it open");
+            assertThat(lastBytes(store, 1)).hasSize(10);
+        }
+    }
+
+    private void assertComesBackEmpty() throws IOException {
+        long before = count(data.path());
+        try (DiskStore store = open()) {
+            assertThat(lastBytes(store, 1)).isEmpty();
+        }
+        assertThat(count(data.path())).isEqualTo(before + 1);
+    }
+
+    private DiskStore open() {
+        return new DiskStore(data.open(cluster, SELF), Runnable::run, failures::add, _ -> {});
+    }
+
+    private void fill() throws InterruptedException {
+        try (DiskStore store = open()) {
+            for (int row = 0; row < 10; row++) {
+                store.put(key(1, row), new byte[LARGE]);
+                sync(store);
+            }
+        }
+    }
+
+    private Path file(String ending) throws IOException {
+        try (Stream<Path> files = Files.list(data.store(cluster))) {
+            return files.filter(file -> file.toString().endsWith(ending))
+                    .sorted()
+                    .toList()
+                    .getLast();
+        }
+    }
+
+    private static long count(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.count();
+        }
+    }
+
+    private static void sync(DiskStore store) throws InterruptedException {
+        Queue<Boolean> done = new ConcurrentLinkedQueue<>();
+        store.afterSync(() -> done.add(true));
+        await("a sync", () -> !done.isEmpty());
+    }
+
+    private static List<Integer> lastBytes(DiskStore store, int table) {
+        List<Integer> rows = new ArrayList<>();
+        store.scan(new byte[] {0, (byte) table}, (key, _) -> rows.add(Byte.toUnsignedInt(key[2])));
+        return rows;
+    }
+
+    private static byte[] key(int table, int row) {
+        return new byte[] {0, (byte) table, (byte) row};
+    }
+}
