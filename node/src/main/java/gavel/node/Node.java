@@ -6,6 +6,7 @@ import gavel.core.Validator;
 import gavel.core.message.Message;
 import gavel.crypto.group.Group;
 import gavel.crypto.tdh2.KeyShare;
+import gavel.node.api.Api;
 import gavel.node.host.CoreThread;
 import gavel.node.host.ProcessHost;
 import gavel.node.host.Workers;
@@ -67,6 +68,8 @@ public final class Node implements AutoCloseable {
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, keys.signingKey(), share, host);
+            Api api = new Api(validator, core);
+            closers.push(api::close);
             core.execute(validator::start);
             this.monitor = new Monitor(validator, core, network);
             metrics.watch(monitor);
@@ -77,6 +80,7 @@ public final class Node implements AutoCloseable {
 
             network.listen();
             server.listen(router -> {
+                api.mount(router);
                 monitor.mount(router);
                 metrics.mount(router);
             });
