@@ -1,7 +1,12 @@
 package gavel.core.opening;
 
+import gavel.core.Store;
 import gavel.core.Table;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.OpenedChunk;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What an opening stores. */
 public final class Tables {
@@ -15,4 +20,13 @@ public final class Tables {
     static final Table<Finished> FINISHED = new Table<>("opening.finished", Finished.class);
 
     private Tables() {}
+
+    /** The proof of every chunk, or of none if the auction was not opened in full here. */
+    static List<OpenedChunk> evidence(Store store, Digest auction) {
+        List<OpenedChunk> chunks = new ArrayList<>();
+        if (FINISHED.get(store, auction).isPresent()) {
+            COMBINATIONS.scan(store, combination -> chunks.add(new OpenedChunk(combination)), auction);
+        }
+        return chunks;
+    }
 }

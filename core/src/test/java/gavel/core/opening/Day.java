@@ -1,0 +1,123 @@
+package gavel.core.opening;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.dkg.Outcome.Done;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.Roster;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.opening.Opened;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** A cluster, and one auction's lanes with the amounts that they must open to. */
+final class Day {
+    static final Duration CLOSE = Duration.ofSeconds(10);
+    static final LaneId BUSY = new LaneId(1, 1);
+    static final LaneId FLAWED = new LaneId(2, 1);
+
+    private final Random random = new Random(7);
+    private final List<Done> ceremony;
+    private final Map<LaneId, long[]> amounts = new TreeMap<>();
+    private final Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+
+    final SigningKey exchange = SigningKey.generate(random);
+    final List<SigningKey> identities;
+    final Cluster cluster;
+    final Listing listing =
+            new Listing("day", CLOSE.toNanos(), List.of(Listing.Lot.named("a"), Listing.Lot.named("b")));
+    final Digest id;
+    final List<Ciphertext> reserves;
+    final Map<LaneId, List<CheckedBatch>> lanes = new TreeMap<>();
+
+    Day(int quorum, int size, int busyBids) {
+        identities =
+                Stream.generate(() -> SigningKey.generate(random)).limit(size).toList();
+        ceremony = Ceremony.runInMemory(Digest.ZERO, quorum, identities, random);
+        List<Roster.Member> members = IntStream.range(0, size)
+                .mapToObj(i -> new Roster.Member(
+                        "v" + i,
+                        identities.get(i).verifyingKey(),
+                        new Digest(i, 0, 0, 0),
+                        List.of(new Roster.Endpoint("localhost", 1, 2))))
+                .toList();
+        cluster = new Cluster(
+                new Roster("test", 1, quorum, 1, exchange.verifyingKey(), members),
+                ceremony.getFirst().key());
+        id = listing.id(cluster);
+        reserves = new Sealer(cluster, id).reserves(List.of(new Money(5), new Money(6)), random);
+
+        long[] busy = LongStream.range(100, 100 + busyBids).toArray();
+        add(BUSY, bids(id, busy), busy);
+        long none = Amounts.UNOPENABLE;
+        add(FLAWED, flawed(), 7, none, none, none, none, 9);
+        add(new LaneId(3, 2), new Sealer(cluster, id).withdrawal(bidder, 0, id), none);
+        add(new LaneId(3, 3), Entries.NONE);
+    }
+
+    KeyShare share(int validator) {
+        return ceremony.get(validator - 1).share();
+    }
+
+    void assertRight(Opened opened) {
+        amounts.forEach((lane, cents) -> assertThat(opened.amounts(lane)).isEqualTo(cents));
+        assertThat(opened.reserves()).containsExactly(5, 6);
+    }
+
+    /** Between two good bids: a bad signature, a bad proof, a bid sealed for another auction, and a withdrawal. */
+    private Entries flawed() {
+        Sealer sealer = new Sealer(cluster, id);
+        byte[] badSignature = bids(id, 1).bytes();
+        badSignature[Entries.SIGNATURE_AT + 40] ^= 1;
+        byte[] badProof = bids(id, 2).bytes();
+        badProof[Entries.SIGNATURE_AT - 20] ^= 1;
+        return Entries.concat(List.of(
+                bids(id, 7),
+                new Entries(badSignature),
+                sealer.sign(badProof, List.of(bidder)),
+                sealer.sign(bids(Digest.ZERO, 3).bytes(), List.of(bidder)),
+                sealer.withdrawal(bidder, 0, id),
+                bids(id, 9)));
+    }
+
+    private Entries bids(Digest auction, long... cents) {
+        var drafts = LongStream.of(cents)
+                .mapToObj(amount -> new Sealer.Draft(bidder, 0, new Money(amount), Money.MAX, Optional.empty()))
+                .toList();
+        return new Sealer(cluster, auction).bids(drafts, random);
+    }
+
+    /** In batches of seven, which end where no chunk does. */
+    private void add(LaneId lane, Entries entries, long... cents) {
+        List<StampedBatch> batches = new ArrayList<>();
+        for (int first = 0; first < entries.count(); first += 7) {
+            Entries part = entries.slice(first, Math.min(first + 7, entries.count()));
+            var header = new BatchHeader(
+                    id, 0, lane, batches.size() + 1, first, part.count(), Digest.ZERO, BatchHeader.Link.NONE);
+            batches.add(new StampedBatch(header, 1, part));
+        }
+        lanes.put(lane, CheckedBatch.check(batches));
+        amounts.put(lane, cents);
+    }
+}

@@ -1,0 +1,230 @@
+package gavel.core.opening;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import gavel.core.TestHost;
+import gavel.core.message.OpeningMessage;
+import gavel.core.message.OpeningMessage.Ask;
+import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Propose;
+import gavel.core.message.OpeningMessage.Proved;
+import gavel.core.message.OpeningMessage.Shared;
+import gavel.core.message.OpeningMessage.Whole;
+import gavel.core.opening.Openings.Sent;
+import gavel.crypto.group.Element;
+import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.ShareProof;
+import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.OpenedChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times are virtual, so a limit here counts rounds and timeouts, not the speed of the machine. */
+class OpeningTest {
+    static final Day DAY = new Day(5, 7, 75);
+
+    private final Openings all = new Openings(DAY, 1);
+
+    @Test
+    void opensEverythingWithOneOpenerForEachChunk() {
+        all.close();
+        all.assertOpensWithin(ofMillis(400));
+        assertThat(all.sent(Proved.class).stream()
+                        .filter(sent -> sent.to() == 1)
+                        .map(sent -> ((Proved) sent.message()).chunk()))
+                .hasSize(6)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void fallsSilentWhenDone() {
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+        all.agenda.runFor(ofSeconds(2));
+        all.traffic.clear();
+        all.agenda.runFor(ofSeconds(10));
+        assertThat(all.traffic).isEmpty();
+    }
+
+    @Test
+    void fourteenOfTwentyOneOpenAndThirteenDoNot() {
+        Openings big = new Openings(new Day(14, 21, 20), 1);
+        big.runToClose();
+        big.crash(1, 2, 3, 4, 5, 6, 7, 8);
+        big.logCut();
+        big.assertSealedAfter(ofSeconds(20));
+        big.member(8).start();
+        big.assertOpensWithin(ofSeconds(5));
+    }
+
+    @Test
+    void givesNoShareWithoutTheCloseEntry() {
+        all.assertSealedAfter(ofSeconds(50));
+        assertThat(all.traffic).isEmpty();
+    }
+
+    @Test
+    void givesNoShareBeforeItsOwnClockHasPassedTheClose() {
+        all.logCut();
+        all.assertSealedAfter(Day.CLOSE.minusMillis(1));
+        assertThat(all.sent(Shared.class)).isEmpty();
+        all.assertOpensWithin(ofSeconds(3));
+    }
+
+    @Test
+    void aValidatorWithASlowClockOpensFromTheOthers() {
+        all.member(2).host.setClockAhead(ofSeconds(-60));
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+    }
+
+    @Test
+    void othersTakeOverFromOpenersThatDieAtTheClose() {
+        all.close();
+        all.crash(3, 4);
+        all.assertOpensWithin(ofSeconds(1));
+    }
+
+    @Test
+    void othersTakeOverFromOpenersThatAskAndNeverPropose() {
+        lie(message -> message instanceof Ask ? message : null);
+    }
+
+    @Test
+    void doesNotWaitForMembersThatShareAndNeverConfirm() {
+        lie(message -> message instanceof Confirm ? null : message);
+    }
+
+    @Test
+    void wrongSharesAreFoundOut() {
+        lie(message -> message instanceof Shared s ? new Shared(s.auction(), s.chunk(), wrong(s.shares())) : message);
+    }
+
+    @Test
+    void sharesThatAreNoPointsAreFoundOut() {
+        lie(message -> message instanceof Shared s
+                ? new Shared(s.auction(), s.chunk(), new Elements(new byte[32 * 99]))
+                : message);
+    }
+
+    @Test
+    void wrongProofsAreFoundOut() {
+        lie(message -> {
+            if (message instanceof Confirm c) {
+                ShareProof p = c.proof();
+                var forged = new ShareProof(p.validator(), Element.GENERATOR, p.a(), p.b(), p.f());
+                return new Confirm(c.auction(), c.chunk(), c.proposal(), forged);
+            }
+            return message;
+        });
+    }
+
+    @Test
+    void aWrongCombinationIsNeverAccepted() {
+        lie(message -> switch (message) {
+            case Proved p -> new Whole(p.auction(), new Combination(p.chunk(), wrong(proposed(p)), p.proofs()));
+            default -> message;
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void survivesLossRepeatsAndRestartsWithAnyDisk(long seed) {
+        Openings lossy = new Openings(DAY, seed);
+        lossy.loss = 0.2;
+        lossy.close();
+        for (int fault = 0; fault < 8; fault++) {
+            lossy.agenda.runFor(ofMillis(lossy.random.nextInt(300)));
+            Openings.Member victim = lossy.member(1 + lossy.random.nextInt(7));
+            victim.host.crash();
+            victim.disk = lossy.random.nextBoolean() ? TestHost.emptyDisk() : victim.disk;
+            victim.start();
+        }
+        lossy.crash(1, 6);
+        lossy.assertOpensWithin(ofSeconds(30));
+    }
+
+    @Test
+    void aValidatorThatMissedEverythingFinishesFromOnePeersStore() {
+        all.crash(7);
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+        all.crash(2, 3, 4, 5, 6);
+        all.member(1).retire();
+        all.member(7).start();
+        all.assertOpensWithin(ofSeconds(3), 7);
+    }
+
+    @Test
+    void aRestartedValidatorFinishesFromItsOwnStore() {
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+        all.crash(1, 2, 3, 4, 5, 6, 7);
+        all.member(4).start();
+        all.assertOpensWithin(ofSeconds(1));
+    }
+
+    @Test
+    void anAuditorOpensTheCutFromStoredEvidenceAndFromNothingElse() {
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+        List<OpenedChunk> evidence =
+                new ArrayList<>(Tables.evidence(all.member(5).self.store(), DAY.id));
+        DAY.assertRight(audit(evidence));
+
+        Combination first = evidence.getFirst().combination();
+        evidence.set(0, new OpenedChunk(new Combination(first.chunk(), wrong(first.elements()), first.proofs())));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> audit(evidence))
+                .withMessageContaining(first.chunk() + " is not proved");
+        evidence.removeFirst();
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> audit(evidence))
+                .withMessageContaining(first.chunk() + " is missing");
+    }
+
+    /** Valid points, one of them wrong. */
+    static Elements wrong(Elements elements) {
+        byte[] packed = elements.size() == 0
+                ? new byte[Element.SIZE]
+                : elements.packed().clone();
+        Element.GENERATOR.write(packed, 0);
+        return new Elements(packed);
+    }
+
+    private static Opened audit(List<OpenedChunk> evidence) {
+        return Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, evidence);
+    }
+
+    private Elements proposed(Proved proved) {
+        return all.sent(Propose.class).stream()
+                .map(sent -> ((Propose) sent.message()).elements())
+                .filter(elements -> elements.digest().equals(proved.proposal()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Validators 2 and 3, who have most first turns, change what they send. The other five must open all the same. */
+    private void lie(UnaryOperator<OpeningMessage> change) {
+        List<Sent> changed = new ArrayList<>();
+        all.tamper = sent -> {
+            OpeningMessage message =
+                    sent.from() == 2 || sent.from() == 3 ? change.apply(sent.message()) : sent.message();
+            if (!sent.message().equals(message)) {
+                changed.add(sent);
+            }
+            return message == null ? null : new Sent(sent.from(), sent.to(), message);
+        };
+        all.close();
+        all.assertOpensWithin(ofSeconds(2), 1, 4, 5, 6, 7);
+        assertThat(changed).isNotEmpty();
+    }
+}
