@@ -122,6 +122,12 @@ public sealed interface Instruction {
     @Tag(9)
     record Inherit(Roster roster, ThresholdKey key, CertifiedCheckpoint last, int page, byte[] bytes)
             implements Instruction {
+        public Inherit {
+            if (bytes.length > Snapshot.PAGE_BYTES) {
+                throw new IllegalArgumentException("a page has at most " + Snapshot.PAGE_BYTES + " bytes");
+            }
+        }
+
         public static List<Inherit> from(Cluster previous, CertifiedCheckpoint last, List<byte[]> pages) {
             return IntStream.range(0, pages.size())
                     .mapToObj(page -> new Inherit(previous.roster(), previous.key(), last, page, pages.get(page)))

@@ -1,0 +1,197 @@
+package gavel.core.log;
+
+import static gavel.core.log.Market.credit;
+import static gavel.core.log.Market.enrol;
+import static gavel.core.log.Market.key;
+import static gavel.core.log.Market.payOut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.TestCluster;
+import gavel.protocol.Money;
+import gavel.protocol.ledger.Account;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private static final TestCluster KEYS = TestCluster.of(3, 2, 2);
+
+    private final Market market = new Market(KEYS);
+    private final Ledger ledger = new Ledger(KEYS.cluster());
+
+    @BeforeEach
+    void aliceHasAHundred() {
+        order(enrol("alice", 1));
+        order(credit("first", "alice", 100));
+    }
+
+    @Test
+    void moneyMovesOnceUnderAReference() {
+        assertThat(order(credit("first", "alice", 100))).isEqualTo(new Outcome.Repeated());
+        assertRefused(credit("first", "alice", 101), Refusal.REFERENCE_TAKEN, "first");
+        assertRefused(payOut("first", "alice", 100), Refusal.REFERENCE_TAKEN, "first");
+        assertThat(alice().balance()).isEqualTo(new Money(100));
+    }
+
+    @Test
+    void aRefusedOrderCannotBeReplayedOnceItWouldPass() {
+        Order tooMuch = market.order(payOut("out", "alice", 150));
+        apply(tooMuch);
+        order(credit("second", "alice", 100));
+        apply(tooMuch);
+        assertThat(alice().paidOut()).isEqualTo(Money.ZERO);
+        assertThat(order(tooMuch.instruction())).isEqualTo(new Outcome.Applied());
+    }
+
+    @Test
+    void aForgottenOrderCannotBeReplayed() {
+        Order suspend = market.order(new Instruction.Suspend("alice", true));
+        apply(suspend);
+        for (int i = 0; i < 4096; i++) {
+            order(new Instruction.Suspend("alice", false));
+        }
+        assertThat(ledger.decided(suspend)).isEmpty();
+        assertThat(ledger.wants(suspend)).isFalse();
+    }
+
+    @Test
+    void aBadRowRefusesTheWholeOrderAndIsNamed() {
+        var rows =
+                List.of(new Instruction.Transfer("alice", new Money(5)), new Instruction.Transfer("bob", Money.ZERO));
+        assertRefused(new Instruction.Credit("both", rows), Refusal.UNKNOWN_ACCOUNT, "bob");
+        assertRefused(credit("huge", "alice", Money.MAX_CENTS), Refusal.TOO_MUCH_MONEY, "alice");
+        assertThat(alice().balance()).isEqualTo(new Money(100));
+    }
+
+    @Test
+    void aKeyBelongsToOneAccountForEver() {
+        order(new Instruction.ChangeKey("alice", key(2)));
+        assertRefused(enrol("bob", 1), Refusal.KEY_TAKEN, "bob");
+        assertRefused(enrol("alice", 3), Refusal.ACCOUNT_EXISTS, "alice");
+        assertRefused(new Instruction.ChangeKey("alice", key(1)), Refusal.KEY_TAKEN, "alice");
+        assertThat(order(enrol("alice", 1))).isEqualTo(new Outcome.Repeated());
+        assertThat(alice().key()).isEqualTo(key(2));
+    }
+
+    @Test
+    void anAccountCanJoinAndBeFundedUntilTheCloseEntry() {
+        Auction day = list("day");
+        apply(market.close("day", 1));
+        order(enrol("bob", 2));
+        order(credit("bob", "bob", 7));
+        assertThat(day.closeEntry()).isEmpty();
+        apply(market.close("day", 0));
+        order(enrol("carol", 3));
+        order(credit("late", "bob", 1));
+        assertThat(day.bidders().fundsCents(day.bidders().number(key(2)))).isEqualTo(7);
+        assertThat(day.bidders().number(key(3))).isEqualTo(-1);
+    }
+
+    @Test
+    void thereIsNoCancellingAfterTheCloseEntry() {
+        list("day");
+        close("day");
+        assertRefused(new Instruction.Cancel(market.id("day"), "regret"), Refusal.PAST_CLOSE_ENTRY, "day");
+    }
+
+    @Test
+    void aCancelledAuctionNeverCloses() {
+        Auction day = list("day");
+        apply(market.close("day", 0));
+        order(new Instruction.Cancel(day.id(), "storm"));
+        assertRefused(market.list("day"), Refusal.AUCTION_ENDED, "day");
+        close("day");
+        assertThat(day.stage()).isEqualTo(Stage.CANCELLED);
+        assertThat(day.closeEntry()).isEmpty();
+    }
+
+    @Test
+    void anAuctionKeepsItsFirstReserves() {
+        Auction day = list("day");
+        var other =
+                new Instruction.ListAuction(day.listing(), market.list("other").reserves());
+        assertThat(order(other)).isEqualTo(new Outcome.Repeated());
+        assertThat(day.reserves()).isEqualTo(market.list("day").reserves());
+    }
+
+    @Test
+    void theUnlockNeedsTheCloseEntryAndEveryShardAndFixesTheBlinds() {
+        Auction day = list("day");
+        Command first = market.blind("day", 2, 1);
+        apply(first, market.blind("day", 2, 2), market.hold("day", 1));
+        apply(market.close("day", 0), market.hold("day", 0));
+        apply(market.close("day", 1));
+        assertThat(day.stage()).isEqualTo(Stage.CLOSED);
+        apply(market.hold("day", 1));
+        apply(market.blind("day", 1, 3));
+        assertThat(day.unlock().orElseThrow().blinds()).containsExactly(((Command.PublishBlind) first).blind());
+        assertThat(day.blinds()).hasSize(1);
+    }
+
+    @Test
+    void unsettledAuctionsAreBounded() {
+        IntStream.range(0, Ledger.MAX_UNSETTLED).forEach(i -> list("day-" + i));
+        assertRefused(market.list("more"), Refusal.TOO_MANY_AUCTIONS, "more");
+    }
+
+    @Test
+    void fourHundredThousandAccountsSurviveASnapshotOfManyPages() {
+        for (int first = 10; first < 400_010; first += Instruction.MAX_ROWS) {
+            order(new Instruction.Enrol(IntStream.range(first, first + Instruction.MAX_ROWS)
+                    .mapToObj(i -> new Instruction.Enrolment("trader-" + i, key(i), Optional.empty()))
+                    .toList()));
+        }
+        Market next = market.next(1);
+        order(Instruction.HandOver.to(next.cluster));
+        List<byte[]> pages = ledger.snapshot().pages();
+        Checkpoint last = Checkpoint.of(ledger.snapshot(), Digest.ZERO, pages);
+        var certified = new CertifiedCheckpoint(last, KEYS.certify(last.statement(), 1));
+        var inherit = Instruction.Inherit.from(market.cluster, certified, pages);
+
+        Ledger heir = new Ledger(next.cluster);
+        assertThat(heir.judge(next.order(inherit.get(1)))).isEqualTo(new Outcome.Refused(Refusal.BAD_INHERITANCE, ""));
+        inherit.forEach(page -> heir.apply(List.of(next.order(page))));
+        assertThat(heir.accountCount()).isEqualTo(400_001);
+        assertThat(heir.account(400_000)).isEqualTo(ledger.account(400_000));
+    }
+
+    private Account alice() {
+        return ledger.account("alice").orElseThrow();
+    }
+
+    private Auction list(String name) {
+        order(market.list(name));
+        return ledger.auction(market.id(name)).orElseThrow();
+    }
+
+    private void close(String name) {
+        apply(market.close(name, 0), market.close(name, 1));
+    }
+
+    private void apply(Command... commands) {
+        ledger.apply(List.of(commands));
+    }
+
+    private Outcome order(Instruction instruction) {
+        Order order = market.order(instruction);
+        apply(order);
+        return ledger.decided(order).orElseThrow().outcome();
+    }
+
+    private void assertRefused(Instruction instruction, Refusal refusal, String culprit) {
+        assertThat(order(instruction)).isEqualTo(new Outcome.Refused(refusal, culprit));
+    }
+}

@@ -1,0 +1,135 @@
+package gavel.core.log;
+
+import gavel.core.TestCluster;
+import gavel.crypto.group.Scalar;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.Roster;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.close.Cut;
+import gavel.protocol.close.CutProof;
+import gavel.protocol.close.Report;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.opening.Blind;
+import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.RowsStored;
+import gavel.protocol.tally.Settlement;
+import gavel.wire.Digest;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Makes valid commands for a test cluster: the exchange's orders, and what its validators would certify. */
+final class Market {
+    final TestCluster keys;
+    final Cluster cluster;
+    private long issuedNs;
+
+    Market(TestCluster keys) {
+        this.keys = keys;
+        this.cluster = keys.cluster();
+    }
+
+    static VerifyingKey key(int number) {
+        return new VerifyingKey(number, 1, 2, 3);
+    }
+
+    static Instruction enrol(String account, int key) {
+        return new Instruction.Enrol(List.of(new Instruction.Enrolment(account, key(key), Optional.empty())));
+    }
+
+    static Instruction credit(String reference, String account, long cents) {
+        return new Instruction.Credit(reference, List.of(new Instruction.Transfer(account, new Money(cents))));
+    }
+
+    static Instruction payOut(String reference, String account, long cents) {
+        return new Instruction.PayOut(reference, List.of(new Instruction.Transfer(account, new Money(cents))));
+    }
+
+    /** The same validators in the next epoch, with another shard count. */
+    Market next(int shards) {
+        Roster old = cluster.roster();
+        List<Roster.Member> members = old.members().stream()
+                .map(one -> new Roster.Member(
+                        one.name(),
+                        one.identity(),
+                        one.tlsPin(),
+                        Collections.nCopies(shards, one.endpoints().getFirst())))
+                .toList();
+        Roster roster = new Roster(old.name(), old.epoch() + 1, old.threshold(), shards, old.exchange(), members);
+        return new Market(
+                new TestCluster(new Cluster(roster, cluster.key()), keys.identities(), keys.shares(), keys.exchange()));
+    }
+
+    Order order(Instruction instruction) {
+        return Order.sign(cluster, keys.exchange(), ++issuedNs, instruction);
+    }
+
+    Instruction.ListAuction list(String name) {
+        Sealer sealer = new Sealer(cluster, id(name));
+        return new Instruction.ListAuction(listing(name), sealer.reserves(List.of(Money.ZERO), new Random(1)));
+    }
+
+    Digest id(String name) {
+        return listing(name).id(cluster);
+    }
+
+    Command close(String name, int shard) {
+        Cut empty = new Cut(List.of());
+        List<Report> reports = votes(shard, Report.statement(id(name), empty)).stream()
+                .map(vote -> new Report(empty, vote))
+                .toList();
+        return new Command.CloseShard(new CutProof(id(name), shard, List.of(), reports));
+    }
+
+    Command hold(String name, int shard) {
+        return new Command.HoldShard(id(name), shard, certify(shard, Command.HoldShard.statement(id(name))));
+    }
+
+    Command blind(String name, int validator, long seed) {
+        Random random = new Random(seed);
+        return new Command.PublishBlind(
+                Blind.make(cluster, id(name), validator, Scalar.random(random), keys.identity(validator), random));
+    }
+
+    Command settle(String name, String winner, long cents) {
+        Offer offer = new Offer(Digest.ZERO, winner, new Money(cents), new Rank(1, 0, new LaneId(1, 1), 0, 0));
+        Result result = new Result(
+                id(name),
+                Collections.nCopies(cluster.shards(), Digest.ZERO),
+                List.of(new LotResult("lot", Optional.of(Money.ZERO), 1, Optional.of(offer))));
+        List<Certificate> stored = IntStream.range(0, cluster.shards())
+                .mapToObj(shard -> certify(shard, RowsStored.statement(id(name), Digest.ZERO)))
+                .toList();
+        return new Command.Settle(new Settlement(
+                new CertifiedResult(result, certify(0, result.summary().statement())), stored));
+    }
+
+    private static Listing listing(String name) {
+        return new Listing(name, 1, List.of(Listing.Lot.named("lot")));
+    }
+
+    private Certificate certify(int shard, Digest statement) {
+        return Certificate.of(votes(shard, statement));
+    }
+
+    private List<Vote> votes(int shard, Digest statement) {
+        return IntStream.rangeClosed(1, cluster.quorum())
+                .mapToObj(v -> Vote.cast(cluster, shard, statement, v, 1, Boots.none(cluster.size()), keys.identity(v)))
+                .toList();
+    }
+}
