@@ -47,6 +47,9 @@ public interface Field<E> {
     /** Sets each lane to the number stored at {@code offsets[lane] + shift}. The offsets must be public. */
     void gather(E result, double[] from, int[] offsets, int shift);
 
+    /** Sets one lane to a stored number times a sign, 1 or -1. */
+    void load(E result, int lane, double[] from, int offset, double sign);
+
     /** Writes one lane as {@link Limbs}. */
     void store(E a, int lane, double[] to, int offset);
 

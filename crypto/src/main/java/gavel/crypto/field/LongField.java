@@ -100,8 +100,19 @@ final class LongField implements Field<long[]> {
 
     @Override
     public void gather(long[] result, double[] from, int[] offsets, int shift) {
-        int at = offsets[0] + shift;
-        load(result, from[at], from[at + 1], from[at + 2], from[at + 3], from[at + 4], from[at + 5]);
+        load(result, 0, from, offsets[0] + shift, 1);
+    }
+
+    @Override
+    public void load(long[] result, int lane, double[] from, int at, double sign) {
+        convert(
+                result,
+                sign * from[at],
+                sign * from[at + 1],
+                sign * from[at + 2],
+                sign * from[at + 3],
+                sign * from[at + 4],
+                sign * from[at + 5]);
     }
 
     @Override
@@ -160,7 +171,7 @@ final class LongField implements Field<long[]> {
             r4 += weight * table[at + 4];
             r5 += weight * table[at + 5];
         }
-        load(result, r0, r1, r2, r3, r4, r5);
+        convert(result, r0, r1, r2, r3, r4, r5);
     }
 
     /** 0 unless the digit selects this entry, and then 1 or -1. It has no comparison, which could become a branch. */
@@ -171,7 +182,7 @@ final class LongField implements Field<long[]> {
         return selected & (1 | (negative & parity.factor));
     }
 
-    private static void load(long[] result, double d0, double d1, double d2, double d3, double d4, double d5) {
+    private static void convert(long[] result, double d0, double d1, double d2, double d3, double d4, double d5) {
         long l1 = (long) (d1 * 0x1p-43);
         long l2 = (long) (d2 * 0x1p-85);
         long l3 = (long) (d3 * 0x1p-128);

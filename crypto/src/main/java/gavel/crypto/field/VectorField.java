@@ -75,6 +75,13 @@ final class VectorField implements Field<double[]> {
     }
 
     @Override
+    public void load(double[] result, int lane, double[] from, int offset, double sign) {
+        for (int limb = 0; limb < Limbs.COUNT; limb++) {
+            result[lane + limb * LANES] = sign * from[offset + limb];
+        }
+    }
+
+    @Override
     public void store(double[] a, int lane, double[] to, int offset) {
         for (int limb = 0; limb < Limbs.COUNT; limb++) {
             to[offset + limb] = a[lane + limb * LANES];

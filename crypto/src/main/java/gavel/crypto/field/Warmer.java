@@ -6,8 +6,6 @@ import gavel.crypto.field.Field.Parity;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -38,7 +36,6 @@ final class Warmer {
 
     private final AtomicBoolean started = new AtomicBoolean();
     private final AtomicLong coldOperations = new AtomicLong();
-    private final CountDownLatch settled = new CountDownLatch(1);
     private volatile boolean warm;
 
     private Warmer() {}
@@ -59,9 +56,8 @@ final class Warmer {
         }
     }
 
-    boolean await(Duration timeout) throws InterruptedException {
-        start();
-        return settled.await(timeout.toNanos(), TimeUnit.NANOSECONDS) && warm;
+    boolean isWarm() {
+        return warm;
     }
 
     private void run() {
@@ -73,7 +69,6 @@ final class Warmer {
             Thread.currentThread().interrupt();
         } finally {
             warm = false;
-            settled.countDown();
         }
     }
 
@@ -86,7 +81,6 @@ final class Warmer {
                     .toList();
             warm = cold.isEmpty();
             if (warm) {
-                settled.countDown();
                 calls = CALLS_TO_QUEUE;
                 Thread.sleep(WARM_PAUSE);
             } else {

@@ -87,6 +87,11 @@ final class Curve<E> {
         timesTwiceD(to.t2d, p.t);
     }
 
+    /** Finishes an addend that was filled from a table, with y in its plus and x in its minus. */
+    void prepareInPlace(Addend<E> q) {
+        field.sumAndDifference(q.plus, q.minus, 1, q.plus, q.minus);
+    }
+
     void add(Point<E> p, Addend<E> q) {
         field.multiply(g, p.z, q.z);
         add(p, q.plus, q.minus, q.t2d, g, false);

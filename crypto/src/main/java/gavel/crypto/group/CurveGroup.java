@@ -2,25 +2,25 @@ package gavel.crypto.group;
 
 import gavel.crypto.field.Fields;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.SequencedMap;
 
 /** The group on our own curve arithmetic. */
 final class CurveGroup implements Group {
     static final CurveGroup FASTEST = new CurveGroup(Fields.fastest());
 
-    /** At 83 KB a table. A process uses a few: two generators and the keys in service. */
+    /** A process uses a few: the second generator and the keys in service. */
     private static final int CACHED_BASES = 32;
 
     private final Fields fields;
     private final TabledBase generator;
-    private final SequencedMap<Element, TabledBase> bases = new LinkedHashMap<>(CACHED_BASES, 0.75f, true);
+    private final BaseCache bases = new BaseCache(CACHED_BASES, base -> decode(base, 0, Element.SIZE, 1));
 
     CurveGroup(Fields fields) {
         this.fields = fields;
         // Ed25519's base point stands for ristretto's generator, so one table serves both.
-        generator = new TabledBase(Edwards25519.basePoint(fields));
+        generator =
+                new TabledBase(PointBatch.decodeEdwards(fields, HexFormat.of().parseHex("58" + "66".repeat(31)), 1));
     }
 
     Fields fields() {
@@ -29,7 +29,7 @@ final class CurveGroup implements Group {
 
     @Override
     public PointBatch decode(byte[] from, int offset, int stride, int count) {
-        return PointBatch.decode(fields, new RistrettoEncoding<>(fields.forCount(count)), from, offset, stride, count);
+        return PointBatch.decodeRistretto(fields, from, offset, stride, count);
     }
 
     @Override
@@ -44,7 +44,7 @@ final class CurveGroup implements Group {
     }
 
     @Override
-    public Points concat(List<Points> batches) {
+    public PointBatch concat(List<Points> batches) {
         return PointBatch.concat(fields, batches);
     }
 
@@ -58,13 +58,11 @@ final class CurveGroup implements Group {
         if (base.equals(Element.GENERATOR)) {
             return generator;
         }
-        synchronized (bases) {
-            TabledBase prepared = bases.computeIfAbsent(base, this::prepare);
-            if (bases.size() > CACHED_BASES) {
-                bases.pollFirstEntry();
-            }
-            return prepared;
+        TabledBase prepared = bases.get(base);
+        if (!prepared.point().allValid()) {
+            throw new IllegalArgumentException(base + " is not a group element");
         }
+        return prepared;
     }
 
     @Override
@@ -92,14 +90,6 @@ final class CurveGroup implements Group {
     @Override
     public FoldedEquations equations(int count) {
         return new FoldedEquations(this, count);
-    }
-
-    private TabledBase prepare(Element base) {
-        PointBatch point = decode(base.bytes(), 0, Element.SIZE, 1);
-        if (!point.allValid()) {
-            throw new IllegalArgumentException(base + " is not a group element");
-        }
-        return new TabledBase(point);
     }
 
     private static int commonSize(List<Points> batches, List<?> coefficients) {

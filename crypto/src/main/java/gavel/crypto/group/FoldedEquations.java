@@ -83,7 +83,7 @@ final class FoldedEquations implements Equations {
             if (count > RUN && trueLessFalseRuns > -2 && foldHolds(from, to)) {
                 holding.set(from, to);
             } else {
-                smallOrder(evaluate(from, to)).stream().forEach(i -> holding.set(first + i));
+                evaluate(from, to).ofSmallOrder().stream().forEach(i -> holding.set(first + i));
             }
             trueLessFalseRuns += holding.nextClearBit(from) >= to ? 1 : -1;
         }
@@ -116,7 +116,7 @@ final class FoldedEquations implements Equations {
                 }
             }
         }
-        return smallOrder(group.concat(points).weightedSum(scalars)).get(0);
+        return group.concat(points).weightedSum(scalars).ofSmallOrder().get(0);
     }
 
     /** The distinct points that the weighted equations use. It appends the total coefficient of each. */
@@ -133,7 +133,7 @@ final class FoldedEquations implements Equations {
         return term.points.select(used);
     }
 
-    private Points evaluate(int from, int to) {
+    private PointBatch evaluate(int from, int to) {
         List<Points> batches = new ArrayList<>();
         List<List<Scalar>> coefficients = new ArrayList<>();
         List<Scalar> ones = Collections.nCopies(to - from, Scalar.ONE);
@@ -154,10 +154,5 @@ final class FoldedEquations implements Equations {
             }
         }
         return group.combineEach(batches, coefficients);
-    }
-
-    /** Ristretto's identity is any point whose order divides 4, so one doubling covers the cofactor of 8. */
-    private static BitSet smallOrder(Points points) {
-        return points.add(points).identities();
     }
 }

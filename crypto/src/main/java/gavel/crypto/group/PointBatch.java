@@ -27,7 +27,16 @@ final class PointBatch implements Points {
         return new PointBatch(fields, stored, false, new BitSet(0));
     }
 
-    static PointBatch decode(Fields fields, Encoding<?> encoding, byte[] from, int offset, int stride, int count) {
+    static PointBatch decodeRistretto(Fields fields, byte[] from, int offset, int stride, int count) {
+        return decode(fields, new RistrettoEncoding<>(fields.forCount(count)), from, offset, stride, count);
+    }
+
+    static PointBatch decodeEdwards(Fields fields, byte[] packed, int count) {
+        return decode(fields, new EdwardsEncoding<>(fields.forCount(count)), packed, 0, Element.SIZE, count);
+    }
+
+    private static PointBatch decode(
+            Fields fields, Encoding<?> encoding, byte[] from, int offset, int stride, int count) {
         BitSet invalid = new BitSet(0);
         return new PointBatch(fields, encoding.decode(from, offset, stride, count, invalid), true, invalid);
     }
@@ -97,6 +106,11 @@ final class PointBatch implements Points {
         return RistrettoEncoding.identities(field(), stored);
     }
 
+    /** The points whose order divides 8. Ristretto's identity is any whose order divides 4, so one doubling does. */
+    BitSet ofSmallOrder() {
+        return add(this).identities();
+    }
+
     @Override
     public byte[] encode() {
         return new RistrettoEncoding<>(field()).encode(stored);
@@ -115,8 +129,8 @@ final class PointBatch implements Points {
     @Override
     public PointBatch slice(int from, int to) {
         Objects.checkFromToIndex(from, to, size());
-        return new PointBatch(
-                fields, Arrays.copyOfRange(stored, from * Curve.POINT, to * Curve.POINT), affine, new BitSet(0));
+        double[] part = to - from == size() ? stored : Arrays.copyOfRange(stored, from * Curve.POINT, to * Curve.POINT);
+        return new PointBatch(fields, part, affine, new BitSet(0));
     }
 
     @Override

@@ -70,7 +70,7 @@ final class WindowedSum<E> {
         field.lookUp(addend.plus(), table.y, digits, Parity.EVEN);
         field.lookUp(addend.z(), table.z, digits, Parity.EVEN);
         field.lookUp(addend.t2d(), table.t2d, digits, Parity.ODD);
-        field.sumAndDifference(addend.plus(), addend.minus(), 1, addend.plus(), addend.minus());
+        curve.prepareInPlace(addend);
         curve.add(point, addend);
     }
 

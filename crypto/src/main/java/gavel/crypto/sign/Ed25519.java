@@ -61,7 +61,7 @@ final class Ed25519 {
         return signatures;
     }
 
-    BitSet verify(List<Claim> claims) {
+    BitSet verify(List<Claim> claims, boolean frequentKeys) {
         int count = claims.size();
         MessageDigest sha = sha512();
         byte[] points = new byte[2 * count * HALF];
@@ -80,7 +80,8 @@ final class Ed25519 {
             canonical.set(i, Scalar.isCanonical(signature, HALF));
             s.add(canonical.get(i) ? Scalar.read(signature, HALF) : Scalar.ZERO);
         }
-        BitSet valid = curve.verify(Arrays.copyOf(points, (count + keys.size()) * HALF), keyOf, k, s);
+        var parsed = new Edwards25519.Claims(Arrays.copyOf(points, (count + keys.size()) * HALF), keyOf, k, s);
+        BitSet valid = frequentKeys ? curve.verifyFrequent(parsed) : curve.verify(parsed);
         valid.and(canonical);
         return valid;
     }

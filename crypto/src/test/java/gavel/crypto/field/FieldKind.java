@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** The ways of choosing a field that every test of arithmetic runs under. */
 public enum FieldKind {
@@ -13,26 +14,27 @@ public enum FieldKind {
     /** Each field reads what the other stored, as happens when the vector code becomes warm. */
     ALTERNATING;
 
+    private static final Fields ON_LONGS = _ -> LongField.INSTANCE;
+    private static final Fields ON_VECTORS = VectorField::new;
+
     public Fields fields() {
         if (this == LONGS) {
-            return Fields.longsOnly();
+            return ON_LONGS;
         }
         awaitVectors();
         AtomicInteger turn = new AtomicInteger();
         return this == VECTORS
-                ? Fields.vectorsOnly()
-                : count ->
-                        (turn.incrementAndGet() % 2 == 0 ? Fields.longsOnly() : Fields.vectorsOnly()).forCount(count);
+                ? ON_VECTORS
+                : count -> (turn.incrementAndGet() % 2 == 0 ? ON_LONGS : ON_VECTORS).forCount(count);
     }
 
-    private static void awaitVectors() {
+    public static void awaitVectors() {
         assumeTrue(Warmer.machineSuits(), "this machine does not use the vector field");
-        try {
-            assertThat(Fields.awaitVectors(Duration.ofMinutes(2)))
-                    .as("the vector code became warm")
-                    .isTrue();
-        } catch (InterruptedException e) {
-            throw new AssertionError(e);
+        Fields.warmUp();
+        long endNs = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!Fields.vectorsAreWarm() && System.nanoTime() < endNs) {
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
         }
+        assertThat(Fields.vectorsAreWarm()).as("the vector code became warm").isTrue();
     }
 }

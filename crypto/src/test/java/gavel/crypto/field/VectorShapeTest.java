@@ -40,7 +40,7 @@ class VectorShapeTest {
 
     @Test
     void onceWarmBatchesUseVectorsAndSingleOperationsDoNot() {
-        FieldKind.VECTORS.fields();
+        FieldKind.awaitVectors();
         assertThat(Fields.fastest().forCount(100)).isInstanceOf(VectorField.class);
         assertThat(Fields.fastest().forCount(1)).isSameAs(LongField.INSTANCE);
     }

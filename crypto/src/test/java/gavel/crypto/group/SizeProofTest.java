@@ -26,6 +26,10 @@ class SizeProofTest {
                 Stream.generate(() -> Scalar.random(random)).limit(40).toList();
         Points decoded = group.decode(Collections.nCopies(40, Element.GENERATOR));
         Edwards25519 edwards = new Edwards25519(group);
+        BaseTable table = new BaseTable((PointBatch) decoded);
+        assertSizeOne(table.multiply(field, new Digits(scalars), 40));
+        BaseTable.Term term = new BaseTable.Term(Collections.nCopies(40, table), new Digits(scalars));
+        assertSizeOne(BaseTable.addTerms(field, (PointBatch) decoded, List.of(term)));
         List<Points> results = List.of(
                 decoded,
                 decoded.add(decoded),
@@ -105,6 +109,11 @@ class SizeProofTest {
         @Override
         public void gather(int[] result, double[] from, int[] offsets, int shift) {
             result[0] = size(from, offsets[0] + shift);
+        }
+
+        @Override
+        public void load(int[] result, int lane, double[] from, int offset, double sign) {
+            result[0] = size(from, offset);
         }
 
         @Override

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -58,7 +59,7 @@ class Ed25519Test {
         assertThat(secret.key()).hasToString(key);
         Claim claim = signed(secret, HEX.parseHex(message));
         assertThat(claim.signature()).hasToString(signature);
-        assertVerdicts(List.of(claim), 1);
+        assertVerdictsAlsoWithTables(List.of(claim), 1);
     }
 
     @Test
@@ -85,7 +86,7 @@ class Ed25519Test {
                 claims.add(claim(key, "Zcash".getBytes(StandardCharsets.US_ASCII), Arrays.copyOf(r, 64)));
             }
         }
-        assertVerdicts(claims, 196);
+        assertVerdictsAlsoWithTables(claims, 196);
     }
 
     /** A check without the cofactor would accept some of these, and which ones would differ in a batch. */
@@ -98,7 +99,7 @@ class Ed25519Test {
             Sodium.EDWARDS_ADD.call(key, honest.key().bytes(), torsion);
             claims.add(signed(new Secret(honest.a(), honest.prefix(), VerifyingKey.fromBytes(key)), bytes(32)));
         }
-        assertVerdicts(claims, 14);
+        assertVerdictsAlsoWithTables(claims, 14);
     }
 
     @Test
@@ -121,7 +122,7 @@ class Ed25519Test {
         byte[] sIsOrder = Arrays.copyOf(identity, 64);
         Scalar.of(-1).write(sIsOrder, 32);
         sIsOrder[32]++;
-        assertVerdicts(
+        assertVerdictsAlsoWithTables(
                 List.of(
                         claim(notAPoint, bytes(1), Arrays.copyOf(identity, 64)),
                         claim(identity, bytes(1), Arrays.copyOf(notAPoint, 64)),
@@ -143,14 +144,45 @@ class Ed25519Test {
         assertVerdicts(claims, count - forgeries);
     }
 
+    @Test
+    void aFrequentKeyHasTheSameVerdictsBeforeAndAfterItGetsATable() {
+        List<Secret> secrets =
+                Stream.generate(() -> ed25519.expand(bytes(32))).limit(5).toList();
+        for (int count = 1; count < 50; count++) {
+            List<Claim> claims = new ArrayList<>();
+            random.ints(count, 0, 5).forEach(key -> claims.add(signed(secrets.get(key), bytes(32))));
+            Claim victim = claims.removeFirst();
+            int forged = random.nextInt(count);
+            claims.add(
+                    forged,
+                    claim(
+                            victim.key().bytes(),
+                            victim.message(),
+                            flip(victim.signature().bytes(), random.nextInt(512))));
+            BitSet valid = ed25519.verify(claims, true);
+            valid.flip(0, count);
+            assertThat(valid.stream()).containsExactly(forged);
+        }
+    }
+
+    private void assertVerdictsAlsoWithTables(List<Claim> claims, int validCount) {
+        assertVerdicts(claims, validCount);
+        for (Claim claim : claims) {
+            // So many copies that the key gets its table at once.
+            int expected = ed25519.verify(List.of(claim), false).isEmpty() ? 0 : 65;
+            assertThat(ed25519.verify(Collections.nCopies(65, claim), true).cardinality())
+                    .isEqualTo(expected);
+        }
+    }
+
     /** The batch, each claim alone, and libsodium must all agree. */
     private void assertVerdicts(List<Claim> claims, int validCount) {
-        BitSet together = ed25519.verify(claims);
+        BitSet together = ed25519.verify(claims, false);
         assertThat(together.cardinality()).isEqualTo(validCount);
         for (int i = 0; i < claims.size(); i++) {
             Claim claim = claims.get(i);
             assertThat(together.get(i))
-                    .isEqualTo(ed25519.verify(List.of(claim)).get(0))
+                    .isEqualTo(ed25519.verify(List.of(claim), false).get(0))
                     .isEqualTo(SodiumZip215.verify(
                             claim.key().bytes(),
                             claim.message(),
