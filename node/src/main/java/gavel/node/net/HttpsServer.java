@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The API's port: HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
 public final class HttpsServer implements AutoCloseable {
@@ -51,7 +52,7 @@ public final class HttpsServer implements AutoCloseable {
     /** Opens the port. {@code routes} is called once for each event loop. */
     public void listen(Consumer<Router> routes) throws IOException {
         HttpServerOptions options = options();
-        Deployable server = _ -> {
+        Supplier<Deployable> server = () -> _ -> {
             Router router = Router.router(vertx);
             routes.accept(router);
             return vertx.createHttpServer(options)
@@ -62,7 +63,7 @@ public final class HttpsServer implements AutoCloseable {
                     .listen();
         };
         try {
-            vertx.deployVerticle(() -> server, new DeploymentOptions().setInstances(loops))
+            vertx.deployVerticle(server, new DeploymentOptions().setInstances(loops))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();

@@ -1,0 +1,184 @@
+package gavel.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import gavel.client.Bidding;
+import gavel.client.Client;
+import gavel.client.Exchange;
+import gavel.client.Fate;
+import gavel.client.Futures;
+import gavel.client.Network;
+import gavel.client.Reader;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
+import gavel.node.LocalRoster;
+import gavel.node.Node;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.Balance;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Status;
+import gavel.wire.Digest;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One auction on four real processes, bid in and then read through the client library and as plain HTTP. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ApiTest {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final SigningKey ANNA = SigningKey.generate(RANDOM);
+    private static final SigningKey BORIS = SigningKey.generate(RANDOM);
+    private static final Duration BIDDING = Duration.ofSeconds(10);
+    private static final int BIDS = 200;
+
+    private static final List<Node> nodes = new ArrayList<>();
+    private static Cluster cluster;
+    private static Network network;
+    private static Reader reader;
+    private static Exchange exchange;
+    private static Listing listing;
+    private static Digest auction;
+    private static Bidding bidding;
+    private static Entries bids;
+    private static Entries unfunded;
+    private static List<Fate> receipts;
+    private static Fate refusal;
+    private static Balance whileBidding;
+    private static CertifiedResult result;
+
+    @BeforeAll
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    static void runAnAuction(@TempDir Path folder) throws Exception {
+        LocalRoster roster = LocalRoster.create(folder, 4, 3, 1);
+        cluster = roster.holdCeremony();
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            nodes.add(Node.start(roster.config(validator)));
+        }
+        network = new Network(cluster);
+        Client client = network.client();
+        reader = client.reader();
+        exchange = client.exchange(LocalRoster.EXCHANGE);
+        exchange.order(new Instruction.Enrol(List.of(
+                        new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()),
+                        new Instruction.Enrolment("boris", BORIS.verifyingKey(), Optional.empty()))))
+                .join();
+        exchange.order(new Instruction.Credit(
+                        "opening", List.of(new Instruction.Transfer("anna", new Money(1_000_000)))))
+                .join();
+        listing = new Listing(
+                "day",
+                Times.nowNs() + BIDDING.toNanos(),
+                List.of(Listing.Lot.named("north"), Listing.Lot.named("south")));
+        auction = listing.id(cluster);
+        assertThat(exchange.list(listing, List.of(new Money(100), new Money(100)))
+                        .join())
+                .isEqualTo(new Outcome.Listed(auction));
+
+        bidding = client.bidding(auction, listing.closeNs(), 0);
+        List<Sealer.Draft> drafts = new ArrayList<>();
+        for (int cents = 1; cents <= BIDS; cents++) {
+            drafts.add(draft(ANNA, cents));
+        }
+        bids = bidding.sealer().bids(drafts, RANDOM);
+        unfunded = bidding.sealer().bids(List.of(draft(BORIS, 300)), RANDOM);
+        receipts = Futures.all(bidding.send(bids)).join();
+        refusal = bidding.send(unfunded).getFirst().join();
+        whileBidding = reader.balance("anna", ANNA).join();
+        result = reader.result(auction).join();
+        reader.end(auction).join();
+    }
+
+    @AfterAll
+    static void stop() {
+        network.close();
+        nodes.forEach(Node::close);
+    }
+
+    @Test
+    void bidsGetReceiptsAndOneWithoutFundsIsRefused() {
+        assertThat(receipts).hasSize(BIDS).hasOnlyElementsOfType(Fate.Acknowledged.class);
+        assertThat(refusal).isEqualTo(new Fate.Refused(Reason.INSUFFICIENT_FUNDS));
+    }
+
+    @Test
+    void aLateBidIsRefused() {
+        Entries late = bidding.sealer().bids(List.of(draft(ANNA, 400)), RANDOM);
+        assertThat(bidding.send(late).getFirst().join()).isEqualTo(new Fate.Refused(Reason.CLOSED));
+    }
+
+    @Test
+    void theListingIsFoundByName() {
+        assertThat(reader.auctions().join()).contains(reader.auction("day").join());
+        assertThat(reader.listing(reader.auction("day").join().id()).join()).isEqualTo(listing);
+    }
+
+    @Test
+    void theRevealedSetIsTheSameByLotAndInBulk() {
+        List<RevealedRow> bulk = new ArrayList<>();
+        reader.rows(result, 0, bulk::addAll).join();
+        assertThat(bulk)
+                .hasSize(BIDS)
+                .isEqualTo(reader.lot(auction, 1).thenCompose(reader::rows).join());
+        assertThat(bulk)
+                .filteredOn(row -> row.status() == Status.WON)
+                .extracting(RevealedRow::amount)
+                .containsExactly(Optional.of(new Money(BIDS)));
+    }
+
+    @Test
+    void everySlotHasAFinalFate() {
+        List<Digest> slots = List.of(unfunded.slot(auction, 0, 0), bids.slot(auction, 0, 7));
+        List<Fate> fates = reader.fates(result.result().summary(), 0, slots).join();
+        assertThat(fates.getFirst()).isEqualTo(new Fate.Excluded());
+        assertThat(fates.getLast().rank().orElseThrow())
+                .isLessThanOrEqualTo(receipts.get(7).rank().orElseThrow());
+    }
+
+    @Test
+    void theWinnerPaysAndTheRestComesBack() {
+        assertThat(whileBidding.funds()).isEqualTo(new Money(1_000_000));
+        assertThat(reader.balances(LocalRoster.EXCHANGE, Optional.of(auction)).join())
+                .extracting(
+                        balance -> balance.free().cents(),
+                        balance -> balance.charged().cents())
+                .containsExactly(tuple(1_000_000L - BIDS, (long) BIDS), tuple(0L, 0L));
+    }
+
+    @Test
+    void anAccountCannotReadAnother() {
+        assertThatThrownBy(() -> reader.balance("anna", BORIS).join())
+                .hasMessageContaining("no account anna has this key");
+        assertThatThrownBy(() -> reader.balances(BORIS, Optional.empty()).join())
+                .hasMessageContaining("only the exchange");
+    }
+
+    @Test
+    void aReaderWaitingOnACancelledAuctionLearnsWhy() {
+        Listing other = new Listing("other", Times.nowNs() + Duration.ofHours(1).toNanos(), listing.lots());
+        exchange.list(other, List.of(Money.ZERO, Money.ZERO)).join();
+        exchange.order(new Instruction.Cancel(other.id(cluster), "storm")).join();
+        assertThatThrownBy(() -> reader.result(other.id(cluster)).join()).hasMessageContaining("cancelled: storm");
+    }
+
+    private static Sealer.Draft draft(SigningKey key, long cents) {
+        return new Sealer.Draft(new Sealer.Bidder(key, 0), 1, new Money(cents), new Money(500), Optional.empty());
+    }
+}
