@@ -1,5 +1,9 @@
 package gavel.cli;
 
+import gavel.cli.rehearsal.ClusterCommand;
+import gavel.cli.rehearsal.DemoCommand;
+import gavel.cli.rehearsal.RehearseCommand;
+import gavel.cli.rehearsal.WorkloadCommand;
 import gavel.cli.validator.ValidatorCommand;
 import gavel.node.Jvm;
 import gavel.node.Release;
@@ -19,6 +23,10 @@ import picocli.CommandLine.ScopeType;
             "Exit codes: 0 done, 1 refused or a check failed, 2 bad input, 3 the cluster cannot answer now, 70 a bug."
         },
         subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            WorkloadCommand.class,
+            RehearseCommand.class,
             ValidatorCommand.class,
         })
 public final class Gavel {

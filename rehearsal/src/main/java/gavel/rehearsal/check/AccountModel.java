@@ -13,6 +13,7 @@ import java.util.Set;
 
 /** The rules for one account's revealed rows, as plainly as they can be put. It knows amounts from the workload. */
 final class AccountModel {
+    private final Set<Integer> wellSigned = new HashSet<>();
     private final Map<Integer, Status> statuses = new HashMap<>();
     private final Map<Integer, Long> depositsTaken = new HashMap<>();
     private final Set<Integer> withdrawn = new HashSet<>();
@@ -20,35 +21,37 @@ final class AccountModel {
 
     AccountModel(long funds, List<BidRow> inOrder) {
         left = funds;
+        inOrder.stream().filter(bid -> bid.flaw() != Flaw.BAD_SIGNATURE).forEach(bid -> wellSigned.add(bid.row()));
         inOrder.forEach(bid -> statuses.put(bid.row(), judge(bid)));
     }
 
     /** {@code LOST} for any bid that competes for its lot. */
     Status status(BidRow bid) {
-        Status status = Objects.requireNonNull(statuses.get(bid.row()));
-        boolean funded = status != Status.BAD_SIGNATURE && status != Status.UNFUNDED;
-        return funded && withdrawn.contains(bid.row()) ? Status.WITHDRAWN : status;
+        return wellSigned.contains(bid.row()) && withdrawn.contains(bid.row())
+                ? Status.WITHDRAWN
+                : Objects.requireNonNull(statuses.get(bid.row()));
     }
 
     private Status judge(BidRow bid) {
-        if (bid.flaw() == Flaw.BAD_SIGNATURE) {
+        if (!wellSigned.contains(bid.row())) {
             return Status.BAD_SIGNATURE;
+        }
+        if (bid.kind() != Kind.BID && withdrawn.contains(bid.target())) {
+            return Status.VOID;
         }
         if (bid.kind() == Kind.WITHDRAW) {
             withdraw(bid.target());
-            return Status.WITHDRAWN;
+            return wellSigned.contains(bid.target()) ? Status.APPLIED : Status.VOID;
         }
-        long freed = depositsTaken.getOrDefault(bid.target(), 0L);
-        if (bid.deposit() > left + freed) {
+        long deposit = withdrawn.contains(bid.row()) ? 0 : bid.deposit();
+        if (deposit > left + depositsTaken.getOrDefault(bid.target(), 0L)) {
             return Status.UNFUNDED;
         }
         if (bid.kind() == Kind.REPLACE) {
             withdraw(bid.target());
         }
-        if (!withdrawn.contains(bid.row())) {
-            left -= bid.deposit();
-            depositsTaken.put(bid.row(), bid.deposit());
-        }
+        left -= deposit;
+        depositsTaken.put(bid.row(), deposit);
         if (!bid.ordinary()) {
             return Status.UNOPENABLE;
         }

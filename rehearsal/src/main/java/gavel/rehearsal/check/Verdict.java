@@ -7,16 +7,18 @@ import gavel.rehearsal.record.Usage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code summary.json}: whether every promise held, and the figures. A figure is absent if the day has
  * nothing to measure it by.
  *
+ * @param receiptsOnlyFromResult timely bids that were not missed, but had to wait for the result
  * @param resultsEverywhereMs when the last validator that served results had done so, counted from the close
  * @param generatorLateness how late the generator sent its rows. This is part of every wait
  */
@@ -26,6 +28,7 @@ public record Verdict(
         Breaches breaches,
         @Nullable Double rushWaitMs,
         long missedBids,
+        long receiptsOnlyFromResult,
         @Nullable Double timeToResultsMs,
         @Nullable Double cpuPerBidUs,
         @Nullable Double resultsEverywhereMs,
@@ -41,8 +44,9 @@ public record Verdict(
 
     public record ProcessUsage(int validator, int shard, double cpuSeconds, long peakMemoryMb) {}
 
-    /** Merges the findings of all of a day's slices. */
-    public static Verdict merge(Timeline timeline, List<Findings> slices, List<Usage> usage, long clockSlackMs) {
+    /** Merges the findings of all of a day's slices. CPU per bid is left out unless every process's usage is there. */
+    public static Verdict merge(
+            Timeline timeline, List<Findings> slices, List<Usage> usage, boolean usageIsWhole, long clockSlackMs) {
         Breaches breaches = Breaches.none();
         Map<String, Long> counts = new TreeMap<>();
         for (Findings slice : slices) {
@@ -80,8 +84,9 @@ public record Verdict(
                 breaches,
                 Waits.rushWaitMs(waits.bySecond()),
                 waits.missed(),
+                waits.fromResult(),
                 doneUs.isEmpty() ? null : (doneUs.getFirst() - timeline.quorumSinceMs(lastResultMs) * 1000) / 1e3,
-                bids == 0 || usage.isEmpty()
+                bids == 0 || !usageIsWhole
                         ? null
                         : processes.stream()
                                         .mapToDouble(ProcessUsage::cpuSeconds)
@@ -154,11 +159,14 @@ public record Verdict(
         }
     }
 
-    /** When readers had verified the last lot at some validators, earliest first. */
+    /** When a reader had first verified the last lot at each of some validators, earliest first. */
     private static List<Long> doneUs(List<Served> served, IntPredicate validators) {
         return served.stream()
                 .filter(one -> validators.test(one.validator()))
-                .flatMap(one -> Stream.ofNullable(one.lastUs()))
+                .filter(one -> one.lastUs() != null)
+                .collect(Collectors.toMap(Served::validator, one -> Objects.requireNonNull(one.lastUs()), Math::min))
+                .values()
+                .stream()
                 .sorted()
                 .toList();
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timely the good, funded bids that were due early enough to count
  * @param missed those of them that got no receipt
+ * @param fromResult those of them whose receipt came only with the result
  * @param bySecond the timely bids' waits, by the second in which they fell due
  * @param othersBySecond the same without the day's noisy account. Empty if it has none
  * @param noisyLongestUs the noisy account's longest wait
@@ -24,12 +25,13 @@ import org.jspecify.annotations.Nullable;
 public record Waits(
         long timely,
         long missed,
+        long fromResult,
         Map<Integer, Spread> bySecond,
         Map<Integer, Spread> othersBySecond,
         long noisyLongestUs,
         Spread lateness,
         Map<Integer, Moment> lastMoments) {
-    static final Waits NONE = new Waits(0, 0, Map.of(), Map.of(), 0, Spread.NONE, Map.of());
+    static final Waits NONE = new Waits(0, 0, 0, Map.of(), Map.of(), 0, Spread.NONE, Map.of());
 
     private static final int CALM_MARGIN_MS = 250;
     private static final int FAULTY_MARGIN_MS = 1_000;
@@ -52,6 +54,7 @@ public record Waits(
         Histogram lateness = Spread.histogram();
         long timely = 0;
         long missed = 0;
+        long fromResult = 0;
         long noisyLongestUs = 0;
         for (int i = 0; i < history.size(); i++) {
             BidRow bid = slice.bids().get(i);
@@ -63,7 +66,7 @@ public record Waits(
             if (bid.atMs() >= -LAST_MOMENTS_MS) {
                 lastMoments.merge(
                         Math.floorDiv(bid.atMs(), MOMENT_MS) * MOMENT_MS,
-                        new Moment(1, row.acknowledged() ? 0 : 1),
+                        new Moment(1, row.acknowledgedBeforeResult() ? 0 : 1),
                         Moment::plus);
             }
             if (bid.atMs() > -(calm ? CALM_MARGIN_MS : FAULTY_MARGIN_MS)) {
@@ -74,6 +77,7 @@ public record Waits(
                 missed++;
                 continue;
             }
+            fromResult += row.acknowledgedBeforeResult() ? 0 : 1;
             long waitUs = Math.max(0, row.answeredUs() - bid.atUs());
             int second = Math.floorDiv(bid.atMs(), 1000);
             bySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
@@ -86,6 +90,7 @@ public record Waits(
         return new Waits(
                 timely,
                 missed,
+                fromResult,
                 spreads(bySecond),
                 spreads(othersBySecond),
                 noisyLongestUs,
@@ -97,6 +102,7 @@ public record Waits(
         return new Waits(
                 timely + other.timely,
                 missed + other.missed,
+                fromResult + other.fromResult,
                 merge(bySecond, other.bySecond, Spread::plus),
                 merge(othersBySecond, other.othersBySecond, Spread::plus),
                 Math.max(noisyLongestUs, other.noisyLongestUs),

@@ -11,10 +11,17 @@ import gavel.wire.Digest;
 public record HistoryRow(
         int row, Digest slot, long sentUs, long answeredUs, Answer answer, String reason, long stampUs, String order) {
 
+    /** The reason of a row whose receipt came only with the result. */
+    public static final String FROM_RESULT = "from_result";
+
     public enum Answer {
         ACKNOWLEDGED,
         REFUSED,
         UNKNOWN
+    }
+
+    public boolean acknowledgedBeforeResult() {
+        return acknowledged() && !reason.equals(FROM_RESULT);
     }
 
     public boolean acknowledged() {

@@ -12,6 +12,8 @@ public record RevealedRow(
         BAD_SIGNATURE,
         UNFUNDED,
         WITHDRAWN,
+        APPLIED,
+        VOID,
         UNOPENABLE,
         OVER_DEPOSIT,
         WON,

@@ -34,7 +34,7 @@ public record Recipe(
         return new Recipe(scale, seed, STANDARD_BIDDING_MS, false, 0, 0, 0);
     }
 
-    int bids() {
+    public int bids() {
         return (int) Math.round(STANDARD_BIDS * scale);
     }
 

@@ -13,6 +13,7 @@ import static gavel.rehearsal.workload.Fault.Action.SNAPSHOT;
 import static gavel.rehearsal.workload.Fault.Action.START;
 import static gavel.rehearsal.workload.Fault.Action.WIPE;
 
+import gavel.rehearsal.files.Words;
 import gavel.rehearsal.workload.Fault.Action;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,11 @@ public enum Scenario {
     LIARS,
     BAD_SHARES,
     BAD_BLINDS;
+
+    @Override
+    public String toString() {
+        return Words.of(this);
+    }
 
     long endsMs() {
         return switch (this) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** One auction day. The bids are streamed, because a large day's do not fit in a small machine. */
 public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bids bids, List<Fault> faults) {
@@ -63,6 +64,23 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                 : each ->
                         CsvReader.forEach(file, BID_COLUMNS.subList(0, 5), new BidParser(accountIndex, lotIndex, each));
         return new Workload(day, lots, accounts, bids, Fault.read(dir.resolve("faults.csv"), day.validators()));
+    }
+
+    /** Streams every bid, so that any error shows before a cluster is started, and counts them. */
+    public long check() {
+        IntStream.Builder accountOfRow = IntStream.builder().add(-1);
+        List<BidRow> amendments = bids.where(bid -> {
+            accountOfRow.add(bid.kind() == Kind.WITHDRAW ? -1 : bid.account());
+            return bid.kind() != Kind.BID;
+        });
+        int[] owners = accountOfRow.build().toArray();
+        for (BidRow bid : amendments) {
+            if (owners[bid.target()] != bid.account()) {
+                throw new IllegalArgumentException(
+                        "bids.csv: row " + bid.row() + " must name a bid of its own account");
+            }
+        }
+        return owners.length - 1;
     }
 
     public void write(Path dir) throws IOException {

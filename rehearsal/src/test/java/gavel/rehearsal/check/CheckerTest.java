@@ -254,7 +254,7 @@ class CheckerTest {
     void aWithdrawnBidThatWins() throws IOException {
         change("bids.csv", "deposit,flaw", "deposit,flaw,withdraws");
         change("bids.csv", "-1500,bob,east,60,100,", "-1500,ann,east,,,,1");
-        add("revealed.csv", "east,#8,ann,,0,-1490000,g,withdrawn");
+        add("revealed.csv", "east,#8,ann,,0,-1490000,g,applied");
         expect(Promise.STATUS, Promise.WINNER, Promise.MONEY);
     }
 
@@ -301,6 +301,6 @@ class CheckerTest {
             findings.add(JsonFiles.read(dir.resolve("findings.json"), Findings.class));
         }
         Usage usage = new Usage(1, 0, new TreeMap<>(Map.of(0L, 5L, 1_000L, 18L, 2_000L, 99L)), 100, 0);
-        return Verdict.merge(timeline, findings, List.of(usage), 1);
+        return Verdict.merge(timeline, findings, List.of(usage), true, 1);
     }
 }

@@ -1,0 +1,80 @@
+package gavel.cli.rehearsal;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.rehearsal.Demo;
+import gavel.rehearsal.cluster.Addresses;
+import gavel.rehearsal.cluster.ClusterFolder;
+import gavel.rehearsal.cluster.JvmSizing;
+import gavel.rehearsal.cluster.ScratchFolder;
+import gavel.rehearsal.cluster.Supervisor;
+import gavel.rehearsal.load.Observer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "demo",
+        description = "Start validators on this machine, hold the key ceremony and a small auction, and stop them.",
+        footer = "  gavel demo --keep")
+public final class DemoCommand extends Action {
+    @Option(names = "--keep", description = "Leave the cluster up, in --dir, and print the commands to bid on it.")
+    private boolean keep;
+
+    @Mixin
+    private ClusterCommand.Place place = new ClusterCommand.Place();
+
+    @Mixin
+    private ClusterSize size = new ClusterSize();
+
+    @Override
+    protected Exit run() throws Exception {
+        if (keep) {
+            ClusterFolder folder = place.up(size, 1, this::say).folder();
+            try (Observer observer = new Observer(folder.cluster())) {
+                auction(folder, observer);
+            }
+            say(nextSteps(folder));
+            return Exit.OK;
+        }
+        try (ScratchFolder scratch = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")))) {
+            ClusterFolder folder =
+                    ClusterFolder.create(scratch.dir(), size.validators, size.threshold(), 1, Addresses.loopback());
+            try (Supervisor supervisor =
+                    new Supervisor(folder, folder.processes(_ -> true), JvmSizing.flags(size.validators, 0))) {
+                say("Starting " + size.validators + " validator processes, which make one key together...");
+                supervisor.start();
+                supervisor.await("the ceremony", () -> Files.exists(folder.clusterFile()));
+                try (Observer observer = new Observer(folder.cluster())) {
+                    supervisor.await("the validators", observer::allReady);
+                    auction(folder, observer);
+                }
+            }
+        }
+        say("Stopped every validator. To bid on a cluster yourself: ./gavel demo --keep");
+        return Exit.OK;
+    }
+
+    private void auction(ClusterFolder folder, Observer observer) {
+        say("Each validator holds one share of the key. No machine has the key, and opening takes %d shares."
+                .formatted(folder.cluster().quorum()));
+        print(Map.of("lots", new Demo(observer, folder.exchange(), this::say).run()), _ -> {});
+    }
+
+    private String nextSteps(ClusterFolder folder) {
+        return "%nThe cluster is still up. Its cluster file is %s.%nStop it with: ./gavel cluster down --dir %s"
+                .formatted(folder.clusterFile(), place.dir);
+    }
+
+    private void say(String line) {
+        if (json()) {
+            note(line);
+        } else {
+            out().println(line);
+            out().flush();
+        }
+    }
+}

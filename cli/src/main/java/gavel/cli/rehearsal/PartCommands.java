@@ -1,0 +1,249 @@
+package gavel.cli.rehearsal;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.core.Peer;
+import gavel.protocol.Roster.Endpoint;
+import gavel.rehearsal.LocalRehearsal;
+import gavel.rehearsal.Parts;
+import gavel.rehearsal.Plan;
+import gavel.rehearsal.check.Breaches;
+import gavel.rehearsal.check.Verdict;
+import gavel.rehearsal.cluster.Addresses;
+import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.workload.Workload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The rehearsal in parts, in the order in which they are run. */
+final class PartCommands {
+    private static final String PLAN_HELP = "The folder that prepare made, or a copy of it.";
+
+    private PartCommands() {}
+
+    @Command(
+            name = "prepare",
+            description = "Make the folder that every machine needs a copy of, and hold the key ceremony here.",
+            footer = "  gavel rehearse prepare day plan --hosts a,b,c --port 7000 --load-hosts 2")
+    static final class Prepare extends Action {
+        @Parameters(index = "0", paramLabel = "WORKLOAD_DIR", description = "The day to replay.")
+        private Path workload;
+
+        @Parameters(index = "1", paramLabel = "PLAN_DIR", description = "The folder to make.")
+        private Path dir;
+
+        @Option(
+                names = "--hosts",
+                split = ",",
+                required = true,
+                description = "The validators' hosts. Processes are dealt to them in turn, shard 0 first.")
+        private List<String> hosts;
+
+        @Option(
+                names = "--port",
+                description = "Each process takes two ports, from this one up. Default: ${DEFAULT-VALUE}.")
+        private int port = 7000;
+
+        @Option(
+                names = "--load-hosts",
+                paramLabel = "N",
+                description = "How many slices to cut the accounts into. Default: 1.")
+        private int loadHosts = 1;
+
+        @Option(
+                names = "--clock-slack",
+                paramLabel = "MS",
+                description = "How far the machines' clocks may differ. Default: ${DEFAULT-VALUE}.")
+        private long clockSlackMs = 100;
+
+        @Option(names = "--no-ceremony", description = "Leave the ceremony to the validators' hosts.")
+        private boolean noCeremony;
+
+        @Mixin
+        private RunOptions options = new RunOptions();
+
+        @Override
+        protected Exit run() throws Exception {
+            Function<Peer, Endpoint> addresses =
+                    Addresses.spread(hosts, port, Workload.read(workload).day().validators());
+            Plan.Choices choices =
+                    new Plan.Choices(options.shards, loadHosts, options.ownConnections, clockSlackMs, options.jvmFlags);
+            Plan plan = Plan.create(workload, dir, choices, noCeremony ? addresses : Addresses.loopback());
+            if (!noCeremony) {
+                plan.holdCeremony(_ -> true);
+                plan.cluster().move(addresses);
+            }
+            print(Map.of("plan", dir.toString()), out -> out.println("Prepared " + dir + "."));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "ceremony",
+            description =
+                    "After prepare --no-ceremony: hold the ceremony over the network, on each host of shard 0. It fills in this host's validators' folders in the plan.",
+            footer = "  gavel rehearse ceremony plan --host a")
+    static final class Ceremony extends Action {
+        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Option(names = "--host", required = true, description = "This machine's name in the plan.")
+        private String host;
+
+        @Override
+        protected Exit run() throws Exception {
+            Plan.read(dir).holdCeremony(host::equals);
+            print(Map.of("plan", dir.toString()), out -> out.println("The ceremony is over."));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "validators",
+            description = "Run one host's validators and their faults, until this command is stopped.",
+            footer = "  gavel rehearse validators plan --host a --data data --out reports")
+    static final class Validators extends Action {
+        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Option(names = "--host", required = true, description = "This machine's name in the plan.")
+        private String host;
+
+        @Option(
+                names = "--data",
+                required = true,
+                paramLabel = "DIR",
+                description = "Where the validators keep their data.")
+        private Path data;
+
+        @Option(
+                names = "--out",
+                required = true,
+                paramLabel = "DIR",
+                description = "Where to write the report and the logs.")
+        private Path out;
+
+        @Option(names = "--again", description = "Start on the data that is there, as after a power loss.")
+        private boolean again;
+
+        @Override
+        protected Exit run() throws Exception {
+            try (Parts parts = new Parts(Plan.read(dir), this::note)) {
+                parts.runValidators(host, data, out, again);
+            }
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description =
+                    "As the exchange, enrol the accounts and list the lots, which starts the day. Run it once, when the load hosts are ready.",
+            footer = "  gavel rehearse list plan")
+    static final class ListLots extends Action {
+        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Option(
+                names = "--opens-in",
+                paramLabel = "SECONDS",
+                description = "Time for the load hosts to seal their bids. Default: measured here.")
+        private @Nullable Integer opensIn;
+
+        @Override
+        protected Exit run() throws Exception {
+            try (Parts parts = new Parts(Plan.read(dir), this::note)) {
+                parts.enrol();
+                long closeMs = parts.list(Optional.ofNullable(opensIn).map(Duration::ofSeconds))
+                                .closeNs()
+                        / 1_000_000;
+                print(Map.of("close_unix_ms", closeMs), out -> out.println(closeMs));
+            }
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "load",
+            description =
+                    "Replay one slice of the accounts once the lots are listed, check its rows, and write a small report.",
+            footer = "  gavel rehearse load plan --slice 0 --out reports")
+    static final class Load extends Action {
+        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Option(names = "--slice", required = true, description = "Which slice, counted from 0.")
+        private int slice;
+
+        @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where to write the report.")
+        private Path out;
+
+        @Option(names = "--record", paramLabel = "DIR", description = "Also write this slice's whole record.")
+        private @Nullable Path record;
+
+        @Override
+        protected Exit run() throws Exception {
+            try (Parts parts = new Parts(Plan.read(dir), this::note)) {
+                Breaches breaches = parts.runLoad(slice, out, Optional.ofNullable(record))
+                        .findings()
+                        .breaches();
+                print(
+                        JsonFiles.MAPPER.valueToTree(breaches),
+                        text -> breaches.examples().forEach(text::println));
+                return breaches.counts().isEmpty() ? Exit.OK : Exit.FAILED;
+            }
+        }
+    }
+
+    @Command(
+            name = "merge",
+            description =
+                    "Merge every host's report into the verdict and the figures, and write summary.json beside them.",
+            footer = "  gavel rehearse merge plan reports")
+    static final class Merge extends VerdictAction {
+        @Parameters(index = "0", paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Parameters(
+                index = "1",
+                paramLabel = "REPORTS_DIR",
+                description = "The reports, in any folders under this one.")
+        private Path reports;
+
+        @Override
+        protected Exit run() throws Exception {
+            Verdict verdict = Parts.merge(Plan.read(dir), reports);
+            JsonFiles.write(reports.resolve("summary.json"), verdict);
+            return report(verdict);
+        }
+    }
+
+    @Command(
+            name = "check",
+            description = "Check a whole record against its workload, with no cluster.",
+            footer = "  gavel rehearse check day record")
+    static final class Check extends VerdictAction {
+        @Parameters(index = "0", paramLabel = "WORKLOAD_DIR", description = "The day that was replayed.")
+        private Path workload;
+
+        @Parameters(index = "1", paramLabel = "RECORD_DIR", description = "Its record.")
+        private Path record;
+
+        @Option(names = "--shards", paramLabel = "N", description = "How many shards it ran on. Default: 1.")
+        private int shards = 1;
+
+        @Override
+        protected Exit run() {
+            return report(LocalRehearsal.check(workload, record, shards));
+        }
+    }
+}

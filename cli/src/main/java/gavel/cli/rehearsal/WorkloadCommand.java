@@ -1,0 +1,89 @@
+package gavel.cli.rehearsal;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.workload.Recipe;
+import gavel.rehearsal.workload.Scenario;
+import gavel.rehearsal.workload.StandardDay;
+import gavel.rehearsal.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "workload",
+        description = "Write the standard day, at any scale, for gavel rehearse.",
+        footer = "  gavel workload day --scale 0.05 --faults kill_spare")
+public final class WorkloadCommand extends Action {
+    @Parameters(paramLabel = "DIR", description = "The folder to write.")
+    private Path dir;
+
+    @Option(names = "--scale", description = "1 is 1.5 million bids, 40,000 accounts and 2,000 lots. Default: 1.")
+    private double scale = 1;
+
+    @Mixin
+    private ClusterSize size = new ClusterSize();
+
+    @Option(names = "--seed", description = "Make the same day again. Default: a new one.")
+    private long seed = new SecureRandom().nextLong(1L << 53);
+
+    @Option(names = "--faults", paramLabel = "NAME", description = "A fault schedule: ${COMPLETION-CANDIDATES}.")
+    private Scenario scenario = Scenario.CALM;
+
+    @Option(names = "--seconds", description = "How long bidding lasts. Default: ${DEFAULT-VALUE}.")
+    private int seconds = Recipe.STANDARD_BIDDING_MS / 1000;
+
+    @Option(names = "--steady", description = "Send the bids at one rate, with no rush.")
+    private boolean steady;
+
+    @Option(
+            names = "--burst",
+            paramLabel = "BIDS",
+            description = "Add an account that sends this many bids in one instant.")
+    private int burst;
+
+    @Option(
+            names = "--flood",
+            paramLabel = "RATE",
+            description = "Add an account that sends this many forged bids in each of the last 10 seconds.")
+    private int flood;
+
+    @Option(
+            names = "--amend",
+            paramLabel = "PERCENT",
+            description = "Make this share of the rows withdraw or replace a bid.")
+    private double amendPercent;
+
+    @Option(
+            names = "--recipe-only",
+            description = "Leave bids.csv out. The rehearsal then makes the bids from the seed.")
+    private boolean recipeOnly;
+
+    @Override
+    protected Exit run() throws IOException {
+        Recipe recipe = new Recipe(
+                scale, seed, Math.clamp(seconds * 1000L, 0, Integer.MAX_VALUE), steady, burst, flood, amendPercent);
+        Workload workload = StandardDay.make(recipe, size.validators, size.threshold(), scenario);
+        if (recipeOnly) {
+            workload.writeWithoutBids(dir);
+        } else {
+            workload.write(dir);
+        }
+        print(
+                JsonFiles.MAPPER.valueToTree(workload.day()),
+                out -> out.printf(
+                        "Wrote %s: %,d bids from %,d accounts on %,d lots, %d faults, seed %d.%n",
+                        dir,
+                        recipe.bids(),
+                        workload.accounts().size(),
+                        workload.lots().size(),
+                        workload.faults().size(),
+                        seed));
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,155 @@
+package gavel.rehearsal;
+
+import gavel.client.Bidding;
+import gavel.client.Fate;
+import gavel.client.Reader;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Status;
+import gavel.rehearsal.load.Observer;
+import gavel.rehearsal.load.Traders;
+import gavel.rehearsal.workload.AccountRow;
+import gavel.rehearsal.workload.LotRow;
+import gavel.wire.Digest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A small auction on a running cluster, told as it happens. */
+public final class Demo {
+    private static final Duration BIDDING = Duration.ofSeconds(12);
+    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(60);
+    private static final Money DEPOSIT = new Money(500_000);
+    private static final List<LotRow> LOTS =
+            List.of(new LotRow("north", 120_000), new LotRow("coast", 90_000), new LotRow("valley", 300_000));
+    private static final List<AccountRow> ACCOUNTS = Stream.of("hydro", "solar", "wind")
+            .map(name -> new AccountRow(name, 2_000_000))
+            .toList();
+    /** A clear win, a tie, a bid above its deposit, and a lot that misses its reserve. */
+    private static final List<Bid> BIDS = List.of(
+            new Bid(0, 0, 150_000),
+            new Bid(1, 0, 184_050),
+            new Bid(2, 0, 600_000),
+            new Bid(2, 1, 110_000),
+            new Bid(0, 1, 110_000),
+            new Bid(1, 2, 250_000));
+
+    private record Bid(int account, int lot, long cents) {}
+
+    private final Observer observer;
+    private final Cluster cluster;
+    private final SigningKey exchange;
+    private final Consumer<String> say;
+
+    public Demo(Observer observer, SigningKey exchange, Consumer<String> say) {
+        this.observer = observer;
+        this.exchange = exchange;
+        this.say = say;
+        cluster = observer.client().cluster();
+    }
+
+    /** Returns each lot's verified result. */
+    public List<LotResult> run() {
+        Traders traders = new Traders(cluster, Digest.fromBytes(exchange.seed()), ACCOUNTS);
+        observer.enrol(exchange, ACCOUNTS, traders);
+        Listing listing = new Listing(
+                "demo-" + Instant.now().getEpochSecond(),
+                Times.nowNs() + BIDDING.toNanos(),
+                LOTS.stream().map(lot -> Listing.Lot.named(lot.name())).toList());
+        Digest auction = listing.id(cluster);
+        observer.list(exchange, listing, LOTS);
+        say.accept("%nThe exchange listed %d lots with sealed reserves. Bidding closes in %d s."
+                .formatted(LOTS.size(), BIDDING.toSeconds()));
+        for (Bid bid : BIDS) {
+            say.accept("  %-5s bids %7s on %-6s  %s"
+                    .formatted(
+                            ACCOUNTS.get(bid.account()).name(),
+                            new Money(bid.cents()),
+                            LOTS.get(bid.lot()).name(),
+                            place(listing, traders, bid)));
+        }
+        CertifiedResult result = awaitResult(listing);
+        for (int lot = 0; lot < LOTS.size(); lot++) {
+            Reader reader = observer.client().reader();
+            tell(result.result().lots().get(lot), await(reader.rows(await(reader.lot(auction, lot)))));
+        }
+        say.accept("%nA bid sent after the close is %s.".formatted(place(listing, traders, BIDS.getFirst())));
+        return result.result().lots();
+    }
+
+    private String place(Listing listing, Traders traders, Bid bid) {
+        Sealer.Bidder bidder = traders.bidder(bid.account());
+        Bidding bidding = observer.client().bidding(listing.id(cluster), listing.closeNs(), bidder.shard());
+        Sealer.Draft draft = new Sealer.Draft(bidder, bid.lot(), new Money(bid.cents()), DEPOSIT, Optional.empty());
+        Entries sealed = bidding.sealer().bids(List.of(draft), new SecureRandom());
+        String body = HexFormat.of().formatHex(sealed.ciphertext(0).body(), 0, 6);
+        return switch (await(bidding.send(sealed).getFirst())) {
+            case Fate.Acknowledged _ ->
+                "validators see %s..., and %d sign its receipt".formatted(body, cluster.quorum());
+            case Fate.Refused(Reason reason) -> "refused: " + reason.explanation();
+            default -> "not acknowledged";
+        };
+    }
+
+    /** Asks every validator for the result from now on, which shows that none has one before the close. */
+    private CertifiedResult awaitResult(Listing listing) {
+        Digest auction = listing.id(cluster);
+        List<CompletableFuture<CertifiedResult>> polls = IntStream.rangeClosed(1, cluster.size())
+                .mapToObj(validator -> observer.client().reader().resultFrom(validator, auction))
+                .toList();
+        say.accept("%nAsking all %d validators to open the lots, again and again...".formatted(cluster.size()));
+        CertifiedResult result =
+                (CertifiedResult) await(CompletableFuture.anyOf(polls.toArray(CompletableFuture[]::new)));
+        long afterCloseMs = (Times.nowNs() - listing.closeNs()) / 1_000_000;
+        polls.forEach(poll -> poll.cancel(false));
+        if (afterCloseMs < 0) {
+            throw new IllegalStateException("a lot opened before the close");
+        }
+        say.accept(
+                "Nothing opened before the close. %d ms after it, every lot did, in a result verified here against %d signatures."
+                        .formatted(afterCloseMs, cluster.quorum()));
+        return result;
+    }
+
+    private void tell(LotResult lot, List<RevealedRow> rows) {
+        say.accept("%n%s, reserve %s: %s"
+                .formatted(
+                        lot.lot(),
+                        lot.reserve().map(Money::toString).orElse("unopenable"),
+                        lot.winner()
+                                .map(offer -> "sold to " + offer.account() + " for " + offer.amount())
+                                .orElse("unsold")));
+        for (RevealedRow row : rows) {
+            boolean tied = row.status() == Status.LOST
+                    && row.amount().equals(lot.winner().map(Offer::amount));
+            say.accept("  %-5s %7s  %s%s"
+                    .formatted(
+                            row.account(),
+                            row.amount().map(Money::toString).orElse(""),
+                            row.status(),
+                            tied ? " the tie to an earlier receipt" : ""));
+        }
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) {
+        return answer.orTimeout(ANSWER_WITHIN.toSeconds(), TimeUnit.SECONDS).join();
+    }
+}

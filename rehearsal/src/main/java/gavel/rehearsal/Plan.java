@@ -1,0 +1,129 @@
+package gavel.rehearsal;
+
+import gavel.core.Peer;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster.Endpoint;
+import gavel.rehearsal.cluster.ClusterFolder;
+import gavel.rehearsal.cluster.Folders;
+import gavel.rehearsal.cluster.JvmSizing;
+import gavel.rehearsal.cluster.Supervisor;
+import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.load.Traders;
+import gavel.rehearsal.workload.Workload;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A prepared rehearsal: one small folder, and all that the machines of a rehearsal have in common. It holds the
+ * workload, the cluster's keys and the settings.
+ */
+public record Plan(Path dir, Settings settings, Workload workload) {
+    private static final int VERSION = 1;
+
+    /**
+     * The content of {@code plan.json}.
+     *
+     * @param clockSlackMs how far the machines' clocks may be from each other
+     * @param accountSeed the secret from which the accounts' keys are made, in hex
+     */
+    public record Settings(
+            int version,
+            long bids,
+            int loadHosts,
+            boolean ownConnections,
+            long clockSlackMs,
+            List<String> jvmFlags,
+            String accountSeed) {
+        public Settings {
+            if (version != VERSION) {
+                throw new IllegalArgumentException("version " + version + " is not one that this program reads");
+            }
+        }
+    }
+
+    /** What a person chooses of a rehearsal, beyond its workload. */
+    public record Choices(int shards, int loadHosts, boolean ownConnections, long clockSlackMs, List<String> jvmFlags) {
+        public Choices {
+            if (loadHosts < 1 || clockSlackMs < 0) {
+                throw new IllegalArgumentException(
+                        "a rehearsal needs a load host, and a clock slack that is not negative");
+            }
+        }
+    }
+
+    /** Checks the whole workload, and makes a plan for it in an empty folder. The ceremony is still to be held. */
+    public static Plan create(Path workloadDir, Path dir, Choices choices, Function<Peer, Endpoint> addresses)
+            throws IOException {
+        Workload workload = Workload.read(workloadDir);
+        long bids = workload.check();
+        Folders.createEmpty(dir);
+        workload.writeWithoutBids(dir.resolve("workload"));
+        if (Files.exists(workloadDir.resolve("bids.csv"))) {
+            Files.copy(workloadDir.resolve("bids.csv"), dir.resolve("workload").resolve("bids.csv"));
+        }
+        ClusterFolder.create(
+                dir.resolve("cluster"),
+                workload.day().validators(),
+                workload.day().threshold(),
+                choices.shards(),
+                addresses);
+        byte[] seed = new byte[Digest.SIZE];
+        new SecureRandom().nextBytes(seed);
+        JsonFiles.write(
+                dir.resolve("plan.json"),
+                new Settings(
+                        VERSION,
+                        bids,
+                        choices.loadHosts(),
+                        choices.ownConnections(),
+                        choices.clockSlackMs(),
+                        choices.jvmFlags(),
+                        HexFormat.of().formatHex(seed)));
+        return read(dir);
+    }
+
+    public static Plan read(Path dir) {
+        return new Plan(
+                dir.toAbsolutePath(),
+                JsonFiles.read(dir.resolve("plan.json"), Settings.class),
+                Workload.read(dir.resolve("workload")));
+    }
+
+    public ClusterFolder cluster() {
+        return new ClusterFolder(dir.resolve("cluster"));
+    }
+
+    /** A supervisor for the processes on some hosts, which are all this machine, in the cluster's folder or a copy. */
+    public Supervisor supervisor(ClusterFolder folder, Predicate<String> onHost) throws IOException {
+        List<Peer> peers = cluster().processes(onHost);
+        if (peers.isEmpty()) {
+            throw new IllegalArgumentException("the plan has no validator on that host");
+        }
+        List<String> flags = new ArrayList<>(JvmSizing.flags(
+                peers.size(), settings.bids() / cluster().roster().shards()));
+        flags.addAll(settings.jvmFlags());
+        return new Supervisor(folder, peers, flags);
+    }
+
+    /** Holds the ceremony of the validators whose first shard is on some hosts, which are all this machine. */
+    public void holdCeremony(Predicate<String> onHost) throws IOException, InterruptedException {
+        List<Peer> peers = cluster().processes(onHost).stream()
+                .filter(peer -> peer.shard() == 0)
+                .toList();
+        try (Supervisor supervisor = new Supervisor(cluster(), peers, JvmSizing.flags(peers.size(), 0))) {
+            supervisor.holdCeremony();
+        }
+    }
+
+    Traders traders(Cluster cluster) {
+        return new Traders(cluster, Digest.fromHex(settings.accountSeed()), workload.accounts());
+    }
+}

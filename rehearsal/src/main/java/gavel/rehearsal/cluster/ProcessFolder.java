@@ -1,0 +1,64 @@
+package gavel.rehearsal.cluster;
+
+import gavel.core.Peer;
+import gavel.node.Jvm;
+import gavel.node.NodeConfig;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where one validator process keeps its config, its data and its log. */
+public record ProcessFolder(Peer peer, Path dir) {
+    static ProcessFolder under(Path work, Peer peer) {
+        return new ProcessFolder(
+                peer,
+                work.toAbsolutePath().resolve("validator-" + peer.validator()).resolve("shard-" + peer.shard()));
+    }
+
+    void create(ClusterFolder cluster) throws IOException {
+        Files.createDirectories(dir);
+        int validator = peer.validator();
+        NodeConfig.FORMAT.write(
+                config(),
+                new NodeConfig(cluster.clusterFile(validator), cluster.keys(validator), data(), peer.shard()));
+    }
+
+    /** Starts a JVM that writes to this process's log. */
+    Process spawn(List<String> jvmFlags, List<String> mainAndArguments) throws IOException {
+        List<String> command = new ArrayList<>(Jvm.validatorCommand());
+        command.addAll(jvmFlags);
+        command.addAll(mainAndArguments);
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+                .start();
+    }
+
+    /** An error that shows why the process stopped. */
+    IOException stopped() throws IOException {
+        List<String> lines = new String(Files.readAllBytes(log()), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        return new IOException("validator process " + peer + " stopped. Its log ends:\n"
+                + String.join("\n", lines.subList(Math.max(0, lines.size() - 30), lines.size())));
+    }
+
+    Path config() {
+        return dir.resolve("config.json");
+    }
+
+    Path data() {
+        return dir.resolve("data");
+    }
+
+    Path snapshot() {
+        return dir.resolve("snapshot");
+    }
+
+    public Path log() {
+        return dir.resolve("validator.log");
+    }
+}

@@ -1,0 +1,100 @@
+package gavel.rehearsal.cluster;
+
+import gavel.core.Peer;
+import gavel.core.message.Message;
+import gavel.node.Jvm;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
+import gavel.node.keys.KeyCeremony;
+import gavel.protocol.file.ClusterFile;
+import gavel.rehearsal.files.JsonFiles;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The main class of a validator in a rehearsal: the real node, with the faults that the one users run cannot have. It
+ * stops when its standard input ends, so it cannot outlive its supervisor.
+ */
+public final class RehearsedValidator {
+    /** Why the process is started. */
+    enum Mode {
+        /** Take part in the ceremony, make the data folder, and exit. */
+        CEREMONY,
+        /** The same if it is still to be done, and then run. */
+        RUN
+    }
+
+    private volatile Handicap handicap = Handicap.NONE;
+
+    private RehearsedValidator() {}
+
+    /** The arguments are the mode, the validator's number, its config file and the roster. */
+    public static void main(String[] args) {
+        Jvm.loadVectorApi();
+        try {
+            new RehearsedValidator()
+                    .run(
+                            Mode.valueOf(args[0]),
+                            Integer.parseInt(args[1]),
+                            NodeConfig.read(Path.of(args[2])),
+                            Path.of(args[3]));
+            System.exit(0);
+        } catch (Exception e) {
+            LoggerFactory.getLogger(RehearsedValidator.class).error("stopping", e);
+            System.exit(1);
+        }
+    }
+
+    private void run(Mode mode, int validator, NodeConfig config, Path roster) throws Exception {
+        BufferedReader supervisor = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        obey(supervisor);
+        Thread.ofPlatform().name("supervisor").daemon().start(() -> {
+            while (true) {
+                obey(supervisor);
+            }
+        });
+        setUp(config, roster);
+        if (mode != Mode.CEREMONY) {
+
+            Node.start(config, host -> new HandicappedHost(host, () -> handicap), this::hears)
+                    .awaitStop();
+        }
+    }
+
+    private static void setUp(NodeConfig config, Path roster) throws Exception {
+        if (config.shard() == 0 && !Files.exists(config.cluster())) {
+            KeyCeremony.run(config, ClusterFile.ROSTER.read(roster), System.out::println);
+            return;
+        }
+        while (!Files.exists(config.cluster())) {
+            Thread.sleep(50);
+        }
+        // This does nothing after the first time, so a wiped disk is not passed off as a new one.
+        Node.genesis(config);
+    }
+
+    private boolean hears(Peer from, Message message) {
+
+        return !handicap.cutOffFrom().contains(from.validator());
+    }
+
+    private void obey(BufferedReader supervisor) {
+        try {
+            String line = supervisor.readLine();
+            if (line == null) {
+                Runtime.getRuntime().halt(0);
+            }
+            handicap = JsonFiles.MAPPER.readValue(line, Handicap.class);
+            if (!handicap.lies().isEmpty()) {
+                throw new IOException("this build cannot lie");
+            }
+        } catch (IOException e) {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

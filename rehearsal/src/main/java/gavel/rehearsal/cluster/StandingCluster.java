@@ -1,0 +1,125 @@
+package gavel.rehearsal.cluster;
+
+import gavel.core.Peer;
+import gavel.rehearsal.files.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** A local cluster of the validators that users run, which stays up after the command that started it. */
+public record StandingCluster(ClusterFolder folder) {
+    private static final long ROOM_FOR_BIDS = 100_000;
+    private static final Duration STOP_WITHIN = Duration.ofSeconds(10);
+
+    /** A process id is only ours while the process has the start time that we noted. */
+    record Started(long pid, long startMs) {
+        static Started of(ProcessHandle process) {
+            return new Started(
+                    process.pid(),
+                    process.info().startInstant().map(Instant::toEpochMilli).orElse(0L));
+        }
+
+        Optional<ProcessHandle> find() {
+            // Start times are worked out from the boot time, which moves a little when the clock is corrected.
+            return ProcessHandle.of(pid)
+                    .filter(process -> Math.abs(of(process).startMs - startMs) < 2_000
+                            && process.info().command().isPresent());
+        }
+    }
+
+    /** Opens the cluster that {@link #create} made in {@code dir}. */
+    public static Optional<StandingCluster> open(Path dir) {
+        ClusterFolder folder = new ClusterFolder(dir.toAbsolutePath());
+        return Files.exists(folder.clusterFile()) ? Optional.of(new StandingCluster(folder)) : Optional.empty();
+    }
+
+    /** Makes a cluster in an empty folder and holds its ceremony. */
+    public static StandingCluster create(Path dir, int validators, int threshold, int shards)
+            throws IOException, InterruptedException {
+        Folders.createEmpty(dir);
+        try {
+            ClusterFolder folder = ClusterFolder.create(dir, validators, threshold, shards, Addresses.loopback());
+            List<Peer> peers = folder.processes(_ -> true);
+            try (Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.flags(peers.size(), 0))) {
+                supervisor.holdCeremony();
+            }
+            return new StandingCluster(folder);
+        } catch (IOException | RuntimeException e) {
+            Folders.delete(dir);
+            throw e;
+        }
+    }
+
+    /**
+     * Starts the processes that are not running, and waits until {@code ready}. If that fails they are stopped again.
+     *
+     * @param run a main class and its arguments, to which each process's config file is added
+     */
+    public void up(List<String> run, BooleanSupplier ready) throws IOException, InterruptedException {
+        List<ProcessFolder> all = processes();
+        Map<ProcessFolder, Process> started = new LinkedHashMap<>();
+        try {
+            for (ProcessFolder process : all) {
+                if (running(process).isEmpty()) {
+                    List<String> command = Stream.concat(
+                                    run.stream(), Stream.of(process.config().toString()))
+                            .toList();
+                    Process spawned = process.spawn(JvmSizing.flags(all.size(), ROOM_FOR_BIDS), command);
+                    started.put(process, spawned);
+                    JsonFiles.write(pidFile(process), Started.of(spawned.toHandle()));
+                }
+            }
+            Patience.await("the validators", () -> {
+                for (Map.Entry<ProcessFolder, Process> one : started.entrySet()) {
+                    if (!one.getValue().isAlive()) {
+                        throw one.getKey().stopped();
+                    }
+                }
+                return ready.getAsBoolean();
+            });
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            started.values().forEach(Process::destroyForcibly);
+            throw e;
+        }
+    }
+
+    /** Stops every process, keeps the data, and says how many were running. */
+    public int down() throws IOException, InterruptedException {
+        List<ProcessHandle> running = processes().stream()
+                .flatMap(process -> running(process).stream())
+                .toList();
+        running.forEach(ProcessHandle::destroy);
+        long startNs = System.nanoTime();
+        Patience.await("the validators to stop", () -> {
+            if (System.nanoTime() - startNs > STOP_WITHIN.toNanos()) {
+                running.forEach(ProcessHandle::destroyForcibly);
+            }
+            return processes().stream().allMatch(process -> running(process).isEmpty());
+        });
+        return running.size();
+    }
+
+    public List<ProcessFolder> processes() {
+        return folder.processes(_ -> true).stream()
+                .map(peer -> ProcessFolder.under(folder.dir(), peer))
+                .toList();
+    }
+
+    public Optional<ProcessHandle> running(ProcessFolder process) {
+        return Files.exists(pidFile(process))
+                ? JsonFiles.read(pidFile(process), Started.class).find()
+                : Optional.empty();
+    }
+
+    private static Path pidFile(ProcessFolder process) {
+        return process.dir().resolve("process.json");
+    }
+}

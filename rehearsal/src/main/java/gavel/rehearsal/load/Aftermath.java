@@ -1,0 +1,165 @@
+package gavel.rehearsal.load;
+
+import gavel.client.Fate;
+import gavel.client.Reader;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.rehearsal.check.Slice;
+import gavel.rehearsal.files.Words;
+import gavel.rehearsal.record.BalanceRow;
+import gavel.rehearsal.record.HistoryRow;
+import gavel.rehearsal.record.HistoryRow.Answer;
+import gavel.rehearsal.record.RevealedRow;
+import gavel.rehearsal.workload.AccountRow;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one slice's part of a day's end from the cluster. What cannot be read is left out and logged, so that the record
+ * is still written and its check names what is missing.
+ */
+final class Aftermath {
+    private static final Logger LOG = LoggerFactory.getLogger(Aftermath.class);
+    private static final Duration SETTLED_WITHIN = Duration.ofSeconds(30);
+    private static final Duration READ_WITHIN = Duration.ofMinutes(10);
+    /** The client has checked these refusals for itself. */
+    private static final Set<String> CERTAIN = Set.of(Words.of(Reason.BAD_SIGNATURE), Words.of(Reason.BAD_PROOF));
+
+    private final Reader reader;
+    private final Slice slice;
+    private final Traders traders;
+    private final DayClock clock;
+    private final Map<String, String> ownNames = new HashMap<>();
+    private final Set<String> otherNames = new HashSet<>();
+    private final Set<Integer> shards = new TreeSet<>();
+
+    Aftermath(Reader reader, Slice slice, Traders traders, DayClock clock) {
+        this.reader = reader;
+        this.slice = slice;
+        this.traders = traders;
+        this.clock = clock;
+        List<AccountRow> accounts = slice.workload().accounts();
+        for (int account = 0; account < accounts.size(); account++) {
+            String name = accounts.get(account).name();
+            if (slice.accounts().get(account)) {
+                ownNames.put(name, name);
+                shards.add(traders.bidder(account).shard());
+            } else {
+                otherNames.add(name);
+            }
+        }
+    }
+
+    /** Asks, as a bidder would, what became of each row that has no receipt. */
+    List<HistoryRow> finalAnswers(List<HistoryRow> history, CertifiedResult result) {
+        List<HistoryRow> answers = new ArrayList<>(history);
+        IntStream.range(0, history.size())
+                .filter(i -> !history.get(i).acknowledged()
+                        && !CERTAIN.contains(history.get(i).reason()))
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        i -> traders.bidder(slice.bids().get(i).account()).shard()))
+                .forEach((shard, positions) -> {
+                    List<Digest> slots =
+                            positions.stream().map(i -> history.get(i).slot()).toList();
+                    read("the fates of slots", reader.fates(result.result().summary(), shard, slots), READ_WITHIN)
+                            .ifPresent(fates -> {
+                                for (int i = 0; i < fates.size(); i++) {
+                                    answers.set(
+                                            positions.get(i), finalAnswer(history.get(positions.get(i)), fates.get(i)));
+                                }
+                            });
+                });
+        return answers;
+    }
+
+    /** The rows of this slice's shards, but for those of other slices' accounts. */
+    List<RevealedRow> revealed(CertifiedResult result) {
+        List<RevealedRow> rows = Collections.synchronizedList(new ArrayList<>());
+        for (int shard : shards) {
+            CompletableFuture<Void> all = reader.rows(
+                    result,
+                    shard,
+                    run -> run.stream()
+                            .filter(row -> !otherNames.contains(row.account()))
+                            .forEach(row -> rows.add(new RevealedRow(
+                                    row.lot(),
+                                    row.slot(),
+                                    ownNames.getOrDefault(row.account(), row.account()),
+                                    row.amount().map(Money::cents).orElse(RevealedRow.UNOPENED),
+                                    row.deposit().cents(),
+                                    clock.stampUs(row.rank().stampNs()),
+                                    row.rank().toString(),
+                                    RevealedRow.Status.valueOf(row.status().name())))));
+            read("the revealed set", all.thenApply(_ -> true), READ_WITHIN);
+        }
+        return List.copyOf(rows);
+    }
+
+    /** The balances once the auction is settled, or as they stand if it has no result. */
+    List<BalanceRow> balances(SigningKey exchange, Optional<CertifiedResult> result) {
+        Optional<Digest> settled = result.flatMap(
+                        known -> read("the settlement", reader.end(known.auction()), SETTLED_WITHIN))
+                .map(AuctionInfo::id);
+        return shards.stream()
+                .flatMap(
+                        shard -> read("the balances", reader.balances(exchange, settled, shard), READ_WITHIN)
+                                .orElse(List.of())
+                                .stream())
+                .filter(balance -> ownNames.containsKey(balance.account()))
+                .map(balance -> new BalanceRow(
+                        balance.account(),
+                        balance.free().cents(),
+                        balance.held().cents(),
+                        balance.charged().cents()))
+                .toList();
+    }
+
+    private HistoryRow finalAnswer(HistoryRow row, Fate fate) {
+        if (fate.rank().isPresent()) {
+            Rank rank = fate.rank().get();
+            return new HistoryRow(
+                    row.row(),
+                    row.slot(),
+                    row.sentUs(),
+                    clock.nowUs(),
+                    Answer.ACKNOWLEDGED,
+                    HistoryRow.FROM_RESULT,
+                    clock.stampUs(rank.stampNs()),
+                    rank.toString());
+        }
+        return row.answer() == Answer.REFUSED
+                ? row
+                : new HistoryRow(row.row(), row.slot(), row.sentUs(), clock.nowUs(), Answer.REFUSED, "excluded", 0, "");
+    }
+
+    private static <T> Optional<T> read(String what, CompletableFuture<T> answer, Duration within) {
+        try {
+            return Optional.of(
+                    answer.orTimeout(within.toSeconds(), TimeUnit.SECONDS).join());
+        } catch (CompletionException e) {
+            LOG.warn("cannot read {}: {}", what, String.valueOf(e.getCause()));
+            return Optional.empty();
+        }
+    }
+}

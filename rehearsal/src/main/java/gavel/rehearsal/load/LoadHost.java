@@ -1,0 +1,133 @@
+package gavel.rehearsal.load;
+
+import gavel.client.Bidding;
+import gavel.client.Client;
+import gavel.client.Network;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.rehearsal.check.Slice;
+import gavel.rehearsal.check.Timeline;
+import gavel.rehearsal.record.DayRecord;
+import gavel.rehearsal.record.HistoryRow;
+import gavel.rehearsal.record.ResultRow;
+import gavel.rehearsal.workload.Day;
+import gavel.rehearsal.workload.Workload;
+import gavel.wire.Digest;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The bidders of one slice of a day's accounts, and the reader that finds out how their day ended. */
+public final class LoadHost implements AutoCloseable {
+    /** Handshakes at a time. More would only queue at the validators and time out. */
+    private static final int HANDSHAKES = 128;
+
+    private static final long COLLECT_BEFORE_OPENING_MS = 1_500;
+    /** Reading the revealed set is heavy, so it waits until other load hosts have had time to see the results. */
+    private static final long COURTESY_MS = 3_000;
+
+    private final Network network;
+    private final Traders traders;
+    private final Slicer.Share share;
+    private final int index;
+    private final int count;
+    private final Map<Integer, Client> clientOfAccount = new HashMap<>();
+
+    /** Takes slice {@code index} of {@code count}, counted from 0. */
+    public LoadHost(Workload workload, Cluster cluster, Traders traders, int index, int count, boolean ownConnections) {
+        this.traders = traders;
+        this.index = index;
+        this.count = count;
+        share = Slicer.share(workload, cluster, index, count);
+        int cores = Runtime.getRuntime().availableProcessors();
+        int threads =
+                ownConnections ? cores : Math.clamp(share.slice().bids().size() / 100_000, 1, Math.max(1, cores / 4));
+        network = new Network(cluster, threads);
+        List<Client> shared = IntStream.range(0, ownConnections ? 0 : threads)
+                .mapToObj(_ -> network.client(cluster.size()))
+                .toList();
+        share.slice().accounts().stream()
+                .forEach(account -> clientOfAccount.put(
+                        account, ownConnections ? network.client() : shared.get(account % threads)));
+    }
+
+    public Slice slice() {
+        return share.slice();
+    }
+
+    /** Opens the bidders' connections, as they would be open long before the close. */
+    public void connect() throws InterruptedException {
+        record Standing(Client client, int shard) {}
+        Set<Standing> wanted = new LinkedHashSet<>();
+        clientOfAccount.forEach((account, client) ->
+                wanted.add(new Standing(client, traders.bidder(account).shard())));
+        Semaphore handshakes = new Semaphore(HANDSHAKES);
+        for (Standing standing : wanted) {
+            handshakes.acquire();
+            var _ = standing.client().connect(standing.shard()).whenComplete((_, _) -> handshakes.release());
+        }
+        handshakes.acquire(HANDSHAKES);
+    }
+
+    /**
+     * Replays the slice, and records how the day ended.
+     *
+     * @param timeline waits until the day's last fault is done
+     */
+    public DayRecord run(
+            Observer observer, SigningKey exchange, Listing listing, DayClock clock, Callable<Timeline> timeline)
+            throws Exception {
+        Day day = slice().workload().day();
+        Cluster cluster = network.cluster();
+        Digest auction = listing.id(cluster);
+        SealedRows sealed = new SealedRows(new Sealer(cluster, auction), traders, slice().bids(), share.sources());
+        Replay replay = new Replay(slice().bids(), sealed, biddings(auction, listing.closeNs()), cluster.size(), clock);
+        try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
+            IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
+            if (clock.nowMs() < day.opensMs() - COLLECT_BEFORE_OPENING_MS) {
+                clock.sleepUntilMs(day.opensMs() - COLLECT_BEFORE_OPENING_MS);
+                // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
+                System.gc();
+            }
+            List<HistoryRow> history = replay.run(day.endsMs());
+            List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
+            Optional<CertifiedResult> result = watch.result();
+            Aftermath after = new Aftermath(observer.client().reader(), slice(), traders, clock);
+            List<HistoryRow> answers =
+                    result.map(known -> after.finalAnswers(history, known)).orElse(history);
+            Thread.sleep(count > 1 ? COURTESY_MS : 0);
+            return new DayRecord(
+                    answers, result.map(after::revealed).orElse(List.of()), results, after.balances(exchange, result));
+        }
+    }
+
+    @Override
+    public void close() {
+        network.close();
+    }
+
+    /** Every validator is watched by some load host, and no load host watches more than it must. */
+    private boolean watches(int validator) {
+        int groups = Math.min(count, network.cluster().size());
+        return (validator - 1) % groups == index % groups;
+    }
+
+    private IntFunction<Bidding> biddings(Digest auction, long closeNs) {
+        Map<Client, Map<Integer, Bidding>> made = new HashMap<>();
+        Bidding[] ofAccount = new Bidding[slice().workload().accounts().size()];
+        clientOfAccount.forEach((account, client) -> ofAccount[account] = made.computeIfAbsent(
+                        client, _ -> new HashMap<>())
+                .computeIfAbsent(traders.bidder(account).shard(), shard -> client.bidding(auction, closeNs, shard)));
+        return account -> ofAccount[account];
+    }
+}

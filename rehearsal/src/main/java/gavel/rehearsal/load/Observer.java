@@ -1,0 +1,144 @@
+package gavel.rehearsal.load;
+
+import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Network;
+import gavel.core.Peer;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Status;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Outcome;
+import gavel.rehearsal.workload.AccountRow;
+import gavel.rehearsal.workload.LotRow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** A client of the cluster that sends no bids, with the blocking calls that setting up a day needs. */
+public final class Observer implements AutoCloseable {
+    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(2);
+    private static final Duration ORDER_WITHIN = Duration.ofMinutes(2);
+    private static final int ACCOUNTS_PER_ORDER = 10_000;
+
+    private final Network network;
+    private final Client client;
+    private final Set<Peer> seenReady = ConcurrentHashMap.newKeySet();
+
+    public Observer(Cluster cluster) {
+        network = new Network(cluster, 1);
+        client = network.client();
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    /** The process's status, or nothing if it does not answer. */
+    public CompletableFuture<Optional<Status>> status(Peer peer) {
+        return orNothing(client.reader().status(peer.validator(), peer.shard()));
+    }
+
+    public boolean ready(Peer peer) {
+        return status(peer).join().filter(Status::ready).isPresent();
+    }
+
+    /** Whether every process has been able to give receipts. */
+    public boolean allReady() {
+        Cluster cluster = client.cluster();
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            for (int validator = 1; validator <= cluster.size(); validator++) {
+                Peer peer = new Peer(validator, shard);
+                if (!seenReady.contains(peer) && !ready(peer)) {
+                    return false;
+                }
+                seenReady.add(peer);
+            }
+        }
+        return true;
+    }
+
+    /** The first validator that half of the cluster names as the log's leader, or failing that the most named. */
+    public int leader() {
+        int size = client.cluster().size();
+        Map<Integer, Integer> named = new ConcurrentHashMap<>();
+        CompletableFuture<Void> agreed = new CompletableFuture<>();
+        CompletableFuture<?>[] asked = IntStream.rangeClosed(1, size)
+                .mapToObj(validator -> status(new Peer(validator, 0)).thenAccept(status -> {
+                    int leader = status.map(Status::leader).orElse(0);
+                    if (leader != 0 && 2 * named.merge(leader, 1, Integer::sum) > size) {
+                        agreed.complete(null);
+                    }
+                }))
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.anyOf(agreed, CompletableFuture.allOf(asked)).join();
+        return named.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow(() ->
+                        new ClusterException(false, "a fault names the log's leader, and no validator knows of one"))
+                .getKey();
+    }
+
+    /** The auction's close by one process's word, once that process has its listing. */
+    public Optional<Long> closeNsAt(Peer peer, String auction) {
+        return orNothing(client.reader().auctionAt(peer.validator(), peer.shard(), auction))
+                .join()
+                .map(AuctionInfo::closeNs);
+    }
+
+    /** Enrols and credits the accounts. */
+    public void enrol(SigningKey exchange, List<AccountRow> accounts, Traders traders) {
+        for (int from = 0; from < accounts.size(); from += ACCOUNTS_PER_ORDER) {
+            int to = Math.min(accounts.size(), from + ACCOUNTS_PER_ORDER);
+            List<Instruction.Enrolment> enrolments = IntStream.range(from, to)
+                    .parallel()
+                    .mapToObj(i -> new Instruction.Enrolment(
+                            accounts.get(i).name(), traders.bidder(i).key().verifyingKey(), Optional.empty()))
+                    .toList();
+            List<Instruction.Transfer> credits = accounts.subList(from, to).stream()
+                    .map(account -> new Instruction.Transfer(account.name(), new Money(account.funds())))
+                    .toList();
+            require(client.exchange(exchange).order(new Instruction.Enrol(enrolments)));
+            require(client.exchange(exchange)
+                    .order(new Instruction.Credit(credits.getFirst().account(), credits)));
+        }
+    }
+
+    public void list(SigningKey exchange, Listing listing, List<LotRow> lots) {
+        require(client.exchange(exchange)
+                .list(
+                        listing,
+                        lots.stream().map(lot -> new Money(lot.reserve())).toList()));
+    }
+
+    @Override
+    public void close() {
+        network.close();
+    }
+
+    private static void require(CompletableFuture<Outcome> order) {
+        Outcome outcome = order.completeOnTimeout(null, ORDER_WITHIN.toSeconds(), TimeUnit.SECONDS)
+                .join();
+        if (outcome == null) {
+            throw new ClusterException(
+                    false, "an order of the exchange was not logged in " + ORDER_WITHIN.toSeconds() + " s");
+        }
+        if (outcome instanceof Outcome.Refused refused) {
+            throw new ClusterException(true, "an order of the exchange was refused: " + refused.explanation());
+        }
+    }
+
+    private static <T> CompletableFuture<Optional<T>> orNothing(CompletableFuture<T> answer) {
+        return answer.orTimeout(ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((value, _) -> Optional.ofNullable(value));
+    }
+}

@@ -1,0 +1,47 @@
+package gavel.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.rehearsal.check.Verdict;
+import gavel.rehearsal.record.DayRecord;
+import gavel.rehearsal.workload.Recipe;
+import gavel.rehearsal.workload.Scenario;
+import gavel.rehearsal.workload.StandardDay;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole days on real processes. */
+class RehearsalTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void lotsOpenWhenTheQuorumReturns() throws Exception {
+        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 5), 4, 3, Scenario.CALM)
+                .write(dir.resolve("day"));
+        Files.writeString(dir.resolve("day/faults.csv"), """
+                at_ms,action,validators,value
+                -3000,kill,leader,
+                -500,kill,leader+1,
+                1000,start,leader,
+                """);
+
+        Verdict verdict = LocalRehearsal.run(
+                dir.resolve("day"), dir.resolve("record"), dir.resolve("scratch"), 1, false, List.of(), _ -> {});
+
+        assertThat(verdict.breaches().examples()).isEmpty();
+        assertThat(verdict.counts()).containsKeys("acknowledged", "refused", "won", "lost", "withdrawn");
+        assertThat(verdict.processes()).hasSize(4).allMatch(process -> process.cpuSeconds() > 0);
+        assertThat(DayRecord.read(dir.resolve("record")).results())
+                .hasSize(3 * 2)
+                .allMatch(row -> row.seenUs() > 1_000_000);
+        assertThat(LocalRehearsal.check(dir.resolve("day"), dir.resolve("record"), 1)
+                        .passed())
+                .isTrue();
+        assertThat(ProcessHandle.current().children()).isEmpty();
+        assertThat(dir.resolve("scratch")).isEmptyDirectory();
+    }
+}
