@@ -1,0 +1,87 @@
+# The control log
+
+## The problem
+
+The brief promises results while any 14 of 21 validators are reachable, and the usual BFT engines need 15. So the log is
+ours. It carries a handful of blocks a day, which makes throughput irrelevant, but two of them (the cut and the hold)
+sit between the close and the results. What matters is the delay of one block, above all just after seven validators,
+the leader among them, have died.
+
+## What it costs
+
+From the test network of `AgreementTest`: 21 logs, simulated time, 1 ms for a message and nothing for anything else.
+
+| case | until every running validator has the block |
+| --- | --- |
+| calm | 4 message delays: 1 submit, 21 proposals, 882 votes, and afterwards 840 statuses |
+| the leader and its six successors killed as the command arrives | 700 ms, nearly all of it noticing the silence |
+| six leaders in a row that send heartbeats and no proposal | 10.0 s |
+| each of 21 restarted in turn, with a block after each | under 500 ms each, so no timeout |
+
+The alternatives below were weighed on paper, not built.
+
+## Choices
+
+**Votes go from all to all.** Collecting them at the leader would cut 882 votes to 42 and add two message delays to
+each of the two blocks that readers wait for. At a few blocks a day the messages cost nothing.
+
+**No two-delay fast path.** A block committed by F first-round votes must be recognisable from any 14 validators, of
+whom 6 may lie: F - 7 - 6 must be a majority of 14, so F is 21. It would wait for the slowest validator and be off
+whenever one was down.
+
+**Locks, not a justified view change.** In PBFT a new leader proves its choice with a quorum's signed reports. Here each
+validator simply refuses what contradicts its own lock, as in Tendermint, and the leader waits up to 200 ms to hear the
+locks. Safety then rests on two kinds of vote and nothing else, which kept the argument about lost disks short. Wishes
+for a view only have to stop liars from moving it, so they need no boot vectors, and wishes for different views count
+together. That last part matters: validators disagree about who is dead, and would otherwise split their wishes.
+
+**A returning validator is barred from one round, not from the view.** The starting design has it ask for a later view
+at every start. Granting that always lets one liar change the view for ever, and makes a rolling restart 21 view
+changes. But a forgotten vote can only count beside the vote of a peer who voted before it registered the new boot, and
+that peer reports its commit as well as its view. So the danger ends one height above the highest commit reported. The
+validator votes again after the next block, and the view changes only if it leads or the quorum needs it. The price:
+if seven restart and seven others then die before any block, the view change comes then, inside the same second that
+noticing the deaths takes.
+
+**Bodies are synced before the first vote.** Storing the body with the lock would save one fsync. But a liar can keep a
+lock to itself, wait for a power cut, and then show it. Every honest validator would take that lock, none would have
+the body, and the log would stop for good.
+
+**The outcome is in the header.** A Merkle path to an order proves that it was logged, not that it was accepted, and
+refused orders have to be logged, or a validator could keep a refused payout and replay it when the money arrives. So
+an order has a block to itself, voters judge it before they vote, and one certificate proves a listing, a cancellation
+or a refusal. A sequence number would also stop replays, but two of the exchange's terminals would then race for it.
+
+**Checkpoints are certified beside the log.** A state root in every header is the usual way. With 400,000 accounts:
+
+| step | time (second run, a busy shared machine) |
+| --- | --- |
+| enrol them, in 8 orders | 1,000 ms |
+| fix their funds at the close entry | 0.4 ms |
+| take the snapshot | 9 ms |
+| encode and hash it (34.7 MB) | 181 ms |
+| decode and restore it | 854 ms |
+
+181 ms does not belong in a vote, and an incremental tree is a lot of code for a root needed once a day. Accounts are
+immutable records, so fixing funds and taking a snapshot are copies of a list, and a worker does the rest.
+
+**Restarts and empty disks begin one checkpoint back.** The latest checkpoint follows the latest settlement, so a process
+that began there would never see the close entry of the auction that readers are asking about. Going one back costs a
+day's blocks. For the same reason a process jumps only on the advice of 7 peers: one liar could otherwise push a
+slightly slow validator over a settlement.
+
+**The next epoch inherits through its own log.** The other way was for each administrator to import the final snapshot
+into each new data folder: up to 1,000 manual steps, and a second kind of genesis for empty disks, other shards and
+audits to know about. As orders, the pages use all of that unchanged. The exchange carries them, and it could invent a
+predecessor, but it can already credit whatever it likes.
+
+## Checking the tests
+
+The tests passed on their first run, which proves little, so four rules were removed one at a time: the lock, the sync
+before a vote, the bar, and storing bodies. Each removal failed exactly the test written for that rule.
+
+## What is weak
+
+- A lying leader can hold each block for just under 1.5 s and keep its place.
+- An order is judged on the core thread: about 125 ms for 50,000 enrolments.
+- The summaries of ended auctions grow by one a day for as long as an epoch lasts.
