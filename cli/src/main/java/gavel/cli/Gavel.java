@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             WorkloadCommand.class,
             RehearseCommand.class,
             ValidatorCommand.class,
+            SimulateCommand.class,
         })
 public final class Gavel {
     @Option(

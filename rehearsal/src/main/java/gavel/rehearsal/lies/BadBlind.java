@@ -1,0 +1,53 @@
+package gavel.rehearsal.lies;
+
+import gavel.core.Peer;
+import gavel.core.message.LogMessage;
+import gavel.core.message.Message;
+import gavel.crypto.group.Scalar;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Body;
+import gavel.protocol.opening.Blind;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** Keeps its true Z, so that its blinded shares verify, and seals some other scalar beside it. */
+record BadBlind(Forger forger) implements Deceit {
+    @Override
+    public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
+        if (message instanceof LogMessage.Submit(Command.PublishBlind(Blind blind)) && isOwn(blind)) {
+            to.forEach(peer -> onward.accept(List.of(peer), submission(blind)));
+        } else if (message instanceof LogMessage.Propose proposal) {
+            onward.accept(to, proposal.body().map(body -> spoil(proposal, body)).orElse(proposal));
+        } else {
+            onward.accept(to, message);
+        }
+    }
+
+    /** As leader it need submit to nobody, so it changes the blind in its own proposal. */
+    private LogMessage.Propose spoil(LogMessage.Propose proposal, Body body) {
+        Body spoilt = (Body) Records.rewrite(body, Blind.class, blind -> isOwn(blind) ? spoil(blind) : blind);
+        BlockHeader header = proposal.header();
+        return new LogMessage.Propose(
+                proposal.view(),
+                new BlockHeader(header.height(), header.parent(), spoilt.digest(), header.decision()),
+                proposal.lock(),
+                Optional.of(spoilt));
+    }
+
+    private Message submission(Blind blind) {
+        return new LogMessage.Submit(new Command.PublishBlind(spoil(blind)));
+    }
+
+    private Blind spoil(Blind blind) {
+        Scalar wrong = Scalar.random(forger.random());
+        Blind other = Blind.make(
+                forger.cluster(), blind.auction(), blind.validator(), wrong, forger.identity(), forger.random());
+        return Blind.sign(blind.auction(), blind.validator(), blind.key(), other.sealed(), forger.identity());
+    }
+
+    private boolean isOwn(Blind blind) {
+        return blind.validator() == forger.peer().validator();
+    }
+}

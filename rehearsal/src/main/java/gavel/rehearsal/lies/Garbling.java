@@ -1,0 +1,71 @@
+package gavel.rehearsal.lies;
+
+import gavel.core.Peer;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMessage;
+import gavel.core.message.Message;
+import gavel.protocol.close.Report;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.SignedHeader;
+import gavel.protocol.log.ViewProof;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Sends mutants of its own messages and of those it hears, signed anew where its own signature is all they need. */
+final class Garbling implements Deceit {
+    private static final double OWN = 0.3;
+
+    /** Low enough that two such liars do not feed each other without end. */
+    private static final double HEARD = 0.03;
+
+    private final Forger forger;
+    private final Mutator mutator;
+
+    Garbling(Forger forger) {
+        this.forger = forger;
+        this.mutator = new Mutator(forger.random());
+    }
+
+    @Override
+    public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
+        boolean garbles = forger.random().nextDouble() < OWN;
+        if (garbles) {
+            onward.accept(others(to), garble(message));
+        }
+        if (!garbles || forger.random().nextBoolean()) {
+            onward.accept(to, message);
+        }
+    }
+
+    @Override
+    public void hear(Peer from, Message message) {
+        if (!(message instanceof Message.Heartbeat) && forger.random().nextDouble() < HEARD) {
+            Peer anyone = new Peer(
+                    1 + forger.random().nextInt(forger.cluster().size()),
+                    forger.random().nextInt(forger.cluster().shards()));
+            forger.host()
+                    .send(others(List.of(from, anyone)), forger.random().nextInt(4) == 0 ? message : garble(message));
+        }
+    }
+
+    private List<Peer> others(List<Peer> peers) {
+        return peers.stream().filter(peer -> !peer.equals(forger.peer())).toList();
+    }
+
+    private Message garble(Message message) {
+        return switch (mutator.mutate(Message.class, message)) {
+            case LaneMessage.Propose(Batch batch) ->
+                new LaneMessage.Propose(new Batch(
+                        batch.header(),
+                        batch.previous(),
+                        batch.entries(),
+                        SignedHeader.sign(batch.header(), forger.identity()).signature()));
+            case LaneMessage.Sealed(var auction, Report(var claims, var _), var tips) ->
+                new LaneMessage.Sealed(
+                        auction, new Report(claims, forger.vote(Report.statement(auction, claims))), tips);
+            case LogMessage.Wished(ViewProof.Wish(long view, var _)) ->
+                new LogMessage.Wished(new ViewProof.Wish(view, forger.vote(ViewProof.Wish.statement(view))));
+            case Message mutant -> mutant;
+        };
+    }
+}

@@ -1,0 +1,102 @@
+package gavel.rehearsal.lies;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Store;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.Message;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.bid.Entries;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** A host that rewrites and adds to what its honest core sends, with that core's key. It starts out honest. */
+public final class Liar implements Host {
+    private final Forger forger;
+    private final Host host;
+    private final Map<Lie, Deceit> deceits = new ConcurrentSkipListMap<>();
+    private final Map<Digest, SmugglersLane> lanes = new HashMap<>();
+
+    public Liar(Cluster cluster, Peer peer, SigningKey identity, Host honest) {
+        this.forger = new Forger(cluster, peer, identity, honest);
+        this.host = honest;
+    }
+
+    /** Adds a lie to those that it tells. Safe from any thread. */
+    public void adopt(Lie lie) {
+        deceits.computeIfAbsent(lie, _ -> lie.toldBy(forger));
+    }
+
+    /** Call it on the core's thread with each message. It says whether the core is to hear that message too. */
+    public boolean hears(Peer from, Message message) {
+        deceits.values().forEach(deceit -> deceit.hear(from, message));
+        return !(message instanceof LaneMessage.Voted voted
+                && lanes.containsKey(voted.auction())
+                && lanes.get(voted.auction()).take(from.validator(), voted));
+    }
+
+    /** Puts entries up for votes in a lane of its own with no check at all, and keeps quiet about the outcome. */
+    public void smuggle(Digest auction, Entries entries) {
+        lanes.computeIfAbsent(auction, _ -> new SmugglersLane(forger, auction)).add(entries);
+    }
+
+    @Override
+    public long wallNs() {
+        long wallNs = host.wallNs();
+        for (Deceit deceit : deceits.values()) {
+            wallNs = deceit.wallNs(wallNs);
+        }
+        return wallNs;
+    }
+
+    @Override
+    public void send(List<Peer> to, Message message) {
+        send(List.copyOf(deceits.values()), to, message);
+    }
+
+    private void send(List<Deceit> left, List<Peer> to, Message message) {
+        if (left.isEmpty()) {
+            host.send(to, message);
+        } else {
+            left.getFirst().send(to, message, (peers, changed) -> send(left.subList(1, left.size()), peers, changed));
+        }
+    }
+
+    @Override
+    public long monotonicNs() {
+        return host.monotonicNs();
+    }
+
+    @Override
+    public void after(Duration delay, Runnable action) {
+        host.after(delay, action);
+    }
+
+    @Override
+    public Store store() {
+        return host.store();
+    }
+
+    @Override
+    public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
+        host.work(priority, job, then);
+    }
+
+    @Override
+    public int workers() {
+        return host.workers();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return host.random();
+    }
+}

@@ -1,0 +1,154 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
+import static gavel.rehearsal.sim.world.Agenda.MS;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Answers;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.quorum.Checks;
+import gavel.rehearsal.sim.cast.Bid;
+import gavel.rehearsal.sim.cast.Sale;
+import gavel.rehearsal.sim.check.AuctionWatch;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Agenda.Detail;
+import gavel.rehearsal.sim.world.Dice;
+import gavel.rehearsal.sim.world.Machine;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One auction's clients. They crowd the close, resend the same bytes elsewhere, and verify every receipt. */
+final class Bidding {
+    private static final long KEEN_AFTER_CLOSE_NS = 700 * MS;
+
+    private final Cluster cluster;
+    private final AuctionWatch auction;
+    private final Sale sale;
+    private final Fleet fleet;
+    private final Agenda agenda;
+    private final Dice dice;
+    private final Consumer<Machine> onReceipt;
+    private final Set<Bid> answered = new HashSet<>();
+    private final Set<CertifiedHeader> verified = new HashSet<>();
+
+    /** @param onReceipt told who gave each receipt, at the moment that it does */
+    Bidding(Cluster cluster, AuctionWatch auction, Fleet fleet, Agenda agenda, Dice dice, Consumer<Machine> onReceipt) {
+        this.cluster = cluster;
+        this.auction = auction;
+        this.sale = auction.sale();
+        this.fleet = fleet;
+        this.agenda = agenda;
+        this.dice = dice;
+        this.onReceipt = onReceipt;
+    }
+
+    /** Sends every bid, alone or in bursts: most in the last moments, some early and some too late. */
+    void rush() {
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            int ofShard = shard;
+            List<Machine> doors = fleet.inShard(shard);
+            List<Machine> favourites = dice.some(doors, dice.between(1, 7));
+            List<Bid> bids = dice.some(
+                    sale.bids().stream().filter(bid -> bid.shard() == ofShard).toList(), Integer.MAX_VALUE);
+            int widest = dice.pick(List.of(3, 8, 8, 40));
+            for (int from = 0; from < bids.size(); ) {
+                List<Bid> burst = bids.subList(from, Math.min(bids.size(), from + dice.between(1, widest)));
+                long atNs = sale.closesAtNs() + (dice.chance(0.06) ? dice.spanNs(1, 1500) : -dice.spanNs(40, 1800));
+                agenda.at(atNs, () -> start(burst, dice.pick(favourites), doors));
+                from += burst.size();
+            }
+        }
+    }
+
+    /** Sends every bid now, and again until it has a receipt or the close has passed. */
+    void insist(List<Machine> doors) {
+        List<Bid> left = unanswered(sale.bids());
+        if (!left.isEmpty() && agenda.nowNs() < sale.closesAtNs()) {
+            submit(left, dice.pick(doors));
+            agenda.after(500 * MS, () -> insist(doors));
+        }
+    }
+
+    private void start(List<Bid> burst, Machine door, List<Machine> doors) {
+        burst.forEach(auction::sent);
+        submit(burst, door);
+        if (dice.chance(0.1)) {
+            submit(burst, dice.pick(doors));
+        }
+        if (dice.chance(0.3)) {
+            doors.stream()
+                    .filter(machine -> fleet.liar(machine).isPresent())
+                    .findFirst()
+                    .ifPresent(machine -> machine.call(
+                            _ -> fleet.liar(machine).ifPresent(liar -> liar.smuggle(sale.id(), entries(burst)))));
+        }
+        retry(burst, doors, dice.between(0, 3));
+    }
+
+    private void retry(List<Bid> burst, List<Machine> doors, int times) {
+        agenda.after(dice.spanNs(100, 800), () -> {
+            List<Bid> left = unanswered(burst);
+            if (left.isEmpty()) {
+                return;
+            }
+            if (times > 0 && agenda.nowNs() < sale.closesAtNs() + KEEN_AFTER_CLOSE_NS) {
+                submit(left, dice.pick(doors));
+                retry(left, doors, times - 1);
+            } else {
+                ask(left, dice.pick(doors));
+            }
+        });
+    }
+
+    private void submit(List<Bid> bids, Machine door) {
+        long connection = dice.nextInt(8);
+        door.call(validator ->
+                validator.submit(sale.id(), entries(bids), connection, answers -> hear(door, bids, answers)));
+    }
+
+    private void ask(List<Bid> bids, Machine door) {
+        door.call(validator -> validator.receipts(
+                sale.id(), bids.stream().map(Bid::slot).toList(), answers -> hear(door, bids, answers)));
+    }
+
+    private void hear(Machine door, List<Bid> bids, Answers answers) {
+        ANSWERS_VERIFY.require(answers.answers().size() == bids.size(), () -> door + " miscounted its answers");
+        for (int i = 0; i < bids.size(); i++) {
+            Bid bid = bids.get(i);
+            Answers.Answer answer = answers.answers().get(i);
+            // A forged copy shares its slot with the true one, and may be shown the true one's receipt.
+            if (answer instanceof Answers.Acknowledged acknowledged && bid.signed()) {
+                take(door, bid, answers.receipt(acknowledged));
+            } else {
+                agenda.tell(Detail.MESSAGES, () -> door + " answers " + bid + ": " + answer);
+            }
+        }
+    }
+
+    /** The receipt counts from now, though the reply may be lost: the client could have had it. */
+    private void take(Machine door, Bid bid, Receipt receipt) {
+        ANSWERS_VERIFY.require(
+                receipt.names(sale.id(), bid.shard(), bid.leaf())
+                        && (!verified.add(receipt.next())
+                                || receipt.next().check(new Checks(cluster)).getAsBoolean()),
+                () -> door + " gave " + bid + " a receipt that does not verify");
+        agenda.tell(Detail.MESSAGES, () -> door + " gives " + bid + " a receipt at " + receipt.rank());
+        auction.acknowledge(bid, receipt.rank());
+        onReceipt.accept(door);
+        if (dice.chance(0.95)) {
+            answered.add(bid);
+        }
+    }
+
+    private List<Bid> unanswered(List<Bid> bids) {
+        return bids.stream().filter(bid -> !answered.contains(bid)).toList();
+    }
+
+    private static Entries entries(List<Bid> bids) {
+        return Entries.concat(bids.stream().map(Bid::entry).toList());
+    }
+}

@@ -1,0 +1,132 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.world.Agenda.MS;
+
+import gavel.protocol.Money;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.OrderReply;
+import gavel.rehearsal.sim.cast.Keys;
+import gavel.rehearsal.sim.cast.Market;
+import gavel.rehearsal.sim.cast.Sale;
+import gavel.rehearsal.sim.cast.Trader;
+import gavel.rehearsal.sim.check.Invariant;
+import gavel.rehearsal.sim.check.Witness;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Dice;
+import gavel.rehearsal.sim.world.Machine;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives the exchange's orders, each to one validator after another until the log has decided it. */
+final class Exchange {
+    private static final long AGAIN_NS = 250 * MS;
+
+    private final Keys keys;
+    private final List<Machine> doors;
+    private final Witness witness;
+    private final Agenda agenda;
+    private final Dice dice;
+    private int given;
+    private int undecided;
+
+    Exchange(Keys keys, Fleet fleet, Witness witness, Agenda agenda, Dice dice) {
+        this.keys = keys;
+        this.doors = fleet.inShard(0);
+        this.witness = witness;
+        this.agenda = agenda;
+        this.dice = dice;
+    }
+
+    /** Whether every order, given or still to be given, is in the log. */
+    boolean isDone() {
+        return undecided == 0;
+    }
+
+    void enrol(List<Trader> traders) {
+        order(
+                0,
+                new Instruction.Enrol(traders.stream()
+                        .map(trader -> new Instruction.Enrolment(
+                                trader.account(), trader.key().verifyingKey(), Optional.empty()))
+                        .toList()));
+    }
+
+    /** Most get enough for all of their bids, and the rest for only a few. */
+    void credit(List<Trader> traders) {
+        order(
+                0,
+                new Instruction.Credit(
+                        "opening",
+                        traders.stream()
+                                .map(trader -> transfer(trader, dice.chance(0.7) ? 200 : dice.between(0, 8)))
+                                .toList()));
+    }
+
+    void list(long atNs, Sale sale) {
+        order(
+                atNs,
+                new Instruction.ListAuction(
+                        sale.listing(),
+                        sale.reserves().stream().map(Sale.Reserve::sealed).toList()));
+    }
+
+    void cancel(long atNs, Sale sale) {
+        order(atNs, new Instruction.Cancel(sale.id(), "simulated"));
+    }
+
+    /** Changes an account's key, standing or funds. */
+    void meddle(long atNs, Trader trader) {
+        List<Instruction.Transfer> transfers = List.of(transfer(trader, dice.pick(List.of(1, 3, 195))));
+        order(
+                atNs,
+                switch (dice.nextInt(6)) {
+                    case 0, 1 ->
+                        new Instruction.ChangeKey(
+                                trader.account(), trader.nextKey().verifyingKey());
+                    case 2 -> new Instruction.Suspend(trader.account(), dice.chance(0.8));
+                    case 3 -> new Instruction.Credit("credit-" + given, transfers);
+                    default -> new Instruction.PayOut("payout-" + given, transfers);
+                });
+    }
+
+    private static Instruction.Transfer transfer(Trader trader, int deposits) {
+        return new Instruction.Transfer(trader.account(), new Money(deposits * Market.DEPOSIT.cents()));
+    }
+
+    private void order(long atNs, Instruction instruction) {
+        Order order = Order.sign(keys.cluster(), keys.exchange(), Agenda.EPOCH_NS + given++, instruction);
+        undecided++;
+        agenda.at(atNs, () -> press(order));
+    }
+
+    private void press(Order order) {
+        if (witness.outcome(order).isPresent()) {
+            undecided--;
+            return;
+        }
+        Machine door = dice.pick(doors);
+        door.call(validator -> validator.log().order(order, reply -> check(door, order, reply)));
+        agenda.after(AGAIN_NS, () -> press(order));
+    }
+
+    private void check(Machine door, Order order, OrderReply reply) {
+        if (!witness.isHonest(door)
+                || reply.outcome() instanceof Outcome.Refused(Refusal why, var _) && why == Refusal.BUSY) {
+            return;
+        }
+        Optional<Outcome> said = Optional.of(reply.outcome());
+        // The witness learns of a commit at the end of the event that makes it.
+        agenda.after(
+                0,
+                () -> Invariant.ANSWERS_VERIFY.require(
+                        witness.outcome(order).equals(said)
+                                && reply.proof().stream()
+                                        .allMatch(proof -> proof.outcome(keys.cluster(), order)
+                                                .equals(said)),
+                        () -> door + " answered an order with " + reply.outcome() + ", and the log has "
+                                + witness.outcome(order)));
+    }
+}

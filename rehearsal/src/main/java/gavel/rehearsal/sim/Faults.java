@@ -1,0 +1,200 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.world.Agenda.MS;
+
+import gavel.core.message.Message;
+import gavel.rehearsal.lies.Records;
+import gavel.rehearsal.sim.cast.Size;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Dice;
+import gavel.rehearsal.sim.world.Disk;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.rehearsal.sim.world.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Each thing that can go wrong, and its undoing. {@link Nemesis} says when. */
+final class Faults {
+    enum Kind {
+        CRASH,
+        POWER_CUT,
+        PAUSE,
+        STUTTER,
+        PARTITION,
+        CENSOR,
+        WIPE,
+        ROLL_BACK,
+        REPLACE_ALL_DISKS,
+        FILL_DISK,
+        SKEW,
+        SET_BACK
+    }
+
+    private static final List<Class<?>> MESSAGES = Records.members(Message.class);
+
+    private final Size size;
+    private final Fleet fleet;
+    private final Network network;
+    private final Agenda agenda;
+    private final Dice dice;
+    private final Map<Machine, List<Disk>> backups = new HashMap<>();
+    private boolean over;
+    private int count;
+
+    Faults(Size size, Fleet fleet, Network network, Agenda agenda, Dice dice) {
+        this.size = size;
+        this.fleet = fleet;
+        this.network = network;
+        this.agenda = agenda;
+        this.dice = dice;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Nothing more goes wrong, and nothing more is undone from here. */
+    void end() {
+        over = true;
+    }
+
+    /** Copies every disk as a crash would leave it, for a later rollback. */
+    void backUp() {
+        fleet.all()
+                .forEach(machine -> backups.computeIfAbsent(machine, _ -> new ArrayList<>())
+                        .add(machine.disk().copy()));
+    }
+
+    /** Strikes {@code target}, and usually others with it. */
+    void strike(Kind kind, Machine target) {
+        if (over) {
+            return;
+        }
+        count++;
+        List<Machine> victims = kind == Kind.POWER_CUT ? fleet.all() : around(target);
+        long forNs = dice.spanNs(30, 5000);
+        agenda.tell(() -> "FAULT " + kind + " of " + victims + " for " + forNs / MS + " ms");
+        switch (kind) {
+            case CRASH, POWER_CUT -> apply(victims, Machine::crash, forNs, Machine::start);
+            case PAUSE -> apply(victims, Machine::pause, forNs, Machine::resume);
+            case STUTTER -> stutter(victims, agenda.nowNs() + forNs);
+            case PARTITION -> partition(Set.copyOf(victims), forNs);
+            case CENSOR -> censor(Set.copyOf(victims), forNs);
+            case WIPE -> victims.forEach(machine -> loseDisk(machine, false, forNs));
+            case ROLL_BACK -> victims.forEach(machine -> loseDisk(machine, true, forNs));
+            case REPLACE_ALL_DISKS ->
+                replaceInTurn(dice.some(fleet.inShard(target.peer().shard()), Integer.MAX_VALUE));
+            case FILL_DISK -> apply(victims, Machine::fillDisk, forNs, Machine::makeRoom);
+            case SKEW -> victims.forEach(machine -> setClock(machine, skewNs(victims.size())));
+            case SET_BACK -> fleet.all().forEach(machine -> setClock(machine, -forNs / 2));
+        }
+    }
+
+    /** The target alone, or with just enough others to matter: in its shard only, or in every shard. */
+    private List<Machine> around(Machine target) {
+        int wanted = dice.pick(List.of(1, 1, 2, size.tolerated(), size.spare(), size.spare() + 1, size.quorum()));
+        List<Integer> validators = Stream.concat(
+                        Stream.of(target), dice.some(fleet.inShard(0), Integer.MAX_VALUE).stream())
+                .map(machine -> machine.peer().validator())
+                .distinct()
+                .limit(Math.max(1, wanted))
+                .toList();
+        return (dice.nextBoolean() ? fleet.all() : fleet.inShard(target.peer().shard()))
+                .stream()
+                        .filter(machine -> validators.contains(machine.peer().validator()))
+                        .toList();
+    }
+
+    private void apply(List<Machine> victims, Consumer<Machine> fault, long forNs, Consumer<Machine> undo) {
+        boolean together = dice.nextBoolean();
+        for (Machine machine : victims) {
+            fault.accept(machine);
+            later(together ? forNs : dice.nextLong(2 * forNs), () -> {
+                agenda.tell(() -> machine + " is back");
+                undo.accept(machine);
+            });
+        }
+    }
+
+    /** Lets them run for a tenth of the time. */
+    private void stutter(List<Machine> victims, long untilNs) {
+        victims.forEach(Machine::pause);
+        later(90 * MS, () -> victims.forEach(Machine::resume));
+        if (agenda.nowNs() < untilNs) {
+            later(100 * MS, () -> stutter(victims, untilNs));
+        }
+    }
+
+    private void partition(Set<Machine> side, long forNs) {
+        boolean hears = dice.chance(0.2);
+        boolean speaks = !hears && dice.chance(0.2);
+        obstruct(
+                side.size() + " machines" + (hears ? ", which still hear" : speaks ? ", which are still heard" : ""),
+                (from, to, _) -> side.contains(from) != side.contains(to) && !(side.contains(from) ? speaks : hears),
+                forNs);
+    }
+
+    /** Stops a few kinds of message alone, which leaves a protocol half way through a step. */
+    private void censor(Set<Machine> victims, long forNs) {
+        List<Class<?>> kinds = dice.some(MESSAGES, dice.between(1, MESSAGES.size() / 3));
+        boolean inverse = dice.nextBoolean();
+        obstruct(
+                kinds.stream().map(Records::name).toList() + (inverse ? " to the others" : " to them"),
+                (_, to, message) -> victims.contains(to) != inverse && kinds.contains(message.getClass()),
+                forNs);
+    }
+
+    private void obstruct(String what, Network.Stops stops, long forNs) {
+        boolean keeps = dice.chance(0.4);
+        agenda.tell(() -> (keeps ? "holding back " : "cutting off ") + what);
+        Network.Obstacle obstacle = network.obstruct(stops, keeps);
+        later(forNs, () -> {
+            agenda.tell(() -> "letting through " + what);
+            obstacle.remove();
+        });
+    }
+
+    private boolean loseDisk(Machine machine, boolean old, long downNs) {
+        List<Disk> copies = backups.getOrDefault(machine, List.of());
+        boolean empty = !old || copies.isEmpty();
+        if (!fleet.loseDisk(
+                machine, empty ? machine.disk().blank() : dice.pick(copies).copy())) {
+            return false;
+        }
+        agenda.tell(() -> machine + " gets an " + (empty ? "empty" : "old") + " disk");
+        later(downNs / 4, machine::start);
+        return true;
+    }
+
+    /** Each as soon as the fault model allows. */
+    private void replaceInTurn(List<Machine> left) {
+        if (!left.isEmpty()) {
+            int done = loseDisk(left.getFirst(), dice.chance(0.3), dice.spanNs(1, 100)) ? 1 : 0;
+            later(10 * MS, () -> replaceInTurn(left.subList(done, left.size())));
+        }
+    }
+
+    /** A quorum that is a minute ahead would only end the day before its bids. */
+    private long skewNs(int victims) {
+        long skewNs = dice.spanNs(1, victims <= size.spare() ? 90_000 : 1500);
+        return dice.nextBoolean() ? skewNs : -skewNs;
+    }
+
+    private void setClock(Machine machine, long aheadNs) {
+        agenda.tell(() -> machine + "'s clock is " + aheadNs / MS + " ms ahead");
+        machine.setClock(aheadNs);
+    }
+
+    private void later(long delayNs, Runnable action) {
+        agenda.after(delayNs, () -> {
+            if (!over) {
+                action.run();
+            }
+        });
+    }
+}

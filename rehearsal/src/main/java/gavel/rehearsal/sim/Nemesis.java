@@ -1,0 +1,167 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.world.Agenda.MS;
+
+import gavel.core.Peer;
+import gavel.core.message.Message;
+import gavel.protocol.lane.Receipt;
+import gavel.rehearsal.lies.Records;
+import gavel.rehearsal.sim.Faults.Kind;
+import gavel.rehearsal.sim.cast.Size;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Dice;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.rehearsal.sim.world.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Chooses when faults strike. Some come at set times around a close. Others lie in wait for the n-th message of some
+ * kind, or the n-th receipt, and strike its sender at once: the windows that matter are too short to hit by the clock.
+ */
+final class Nemesis implements Network.Tap {
+    private static final List<Class<?>> MESSAGES = Records.members(Message.class);
+
+    private static final class Ambush {
+        final Class<?> awaited;
+        final Kind kind;
+        int left;
+
+        Ambush(Class<?> awaited, int left, Kind kind) {
+            this.awaited = awaited;
+            this.left = left;
+            this.kind = kind;
+        }
+    }
+
+    private final Size size;
+    private final Plot plot;
+    private final Fleet fleet;
+    private final Network network;
+    private final Agenda agenda;
+    private final Dice dice;
+    private final Faults faults;
+    private final List<Kind> kinds;
+    private final List<Ambush> ambushes = new ArrayList<>();
+
+    Nemesis(Size size, Plot plot, Fleet fleet, Network network, Agenda agenda, Dice dice) {
+        this.size = size;
+        this.plot = plot;
+        this.fleet = fleet;
+        this.network = network;
+        this.agenda = agenda;
+        this.dice = dice;
+        this.faults = new Faults(size, fleet, network, agenda, dice.fork());
+        // A day with a few kinds of fault, often repeated, goes deeper than one with a little of everything.
+        this.kinds = dice.some(List.of(Kind.values()), dice.between(2, Kind.values().length));
+        network.tap(this);
+        splitTwins();
+    }
+
+    int faultCount() {
+        return faults.count();
+    }
+
+    /** A few faults while the cluster first starts. */
+    void troubleTheStart() {
+        for (int left = dice.between(1, 3); left > 0; left--) {
+            strikeAt(dice.spanNs(1, 1500));
+        }
+    }
+
+    /** Several faults around one close. */
+    void trouble(long closeNs) {
+        agenda.at(closeNs - dice.spanNs(100, 3000), faults::backUp);
+        agenda.at(closeNs + dice.spanNs(10, 1000), faults::backUp);
+        for (int left = dice.between(2, 5); left > 0; left--) {
+            strikeAt(closeNs + (dice.chance(0.45) ? -dice.spanNs(5, 2000) : dice.spanNs(5, 3000)));
+        }
+        for (int left = dice.between(1, 5); left > 0; left--) {
+            boolean receipt = dice.chance(0.3);
+            int nth = receipt ? 1 : 1 + dice.nextInt(dice.pick(List.of(1, size.quorum(), 4 * size.validators())));
+            Ambush ambush = new Ambush(receipt ? Receipt.class : dice.pick(MESSAGES), nth, dice.pick(kinds));
+            agenda.at(closeNs - dice.spanNs(20, 1500), () -> ambushes.add(ambush));
+        }
+    }
+
+    void onReceipt(Machine door) {
+        spring(Receipt.class, door);
+    }
+
+    @Override
+    public void sent(Machine from, List<Peer> to, Message message, byte[] bytes) {
+        spring(message.getClass(), from);
+    }
+
+    /**
+     * Ends all faults for a quorum or more of each shard's honest processes, and returns those. The other honest ones
+     * are left as they are, or stopped. The liars run on.
+     */
+    List<Machine> heal() {
+        faults.end();
+        network.change(network.weather().calmed());
+        List<Machine> healed = new ArrayList<>();
+        for (int shard = 0; shard < size.shards(); shard++) {
+            List<Machine> honest = fleet.inShard(shard).stream()
+                    .filter(machine -> !plot.lies().containsKey(machine.peer().validator()))
+                    .toList();
+            healed.addAll(
+                    dice.some(honest, dice.chance(0.6) ? size.quorum() : dice.between(size.quorum(), honest.size())));
+        }
+        agenda.tell(() -> "HEALING " + healed);
+        network.clear();
+        splitTwins();
+        for (Machine machine : fleet.all()) {
+            boolean liar = plot.lies().containsKey(machine.peer().validator());
+            if (healed.contains(machine) || liar) {
+                machine.setClock(dice.nextLong(-20 * MS, 20 * MS));
+                machine.makeRoom();
+                machine.start();
+                machine.resume();
+            } else if (dice.chance(0.8)) {
+                machine.crash();
+            }
+        }
+        return healed;
+    }
+
+    private void strikeAt(long atNs) {
+        agenda.at(atNs, () -> faults.strike(dice.pick(kinds), dice.pick(fleet.all())));
+    }
+
+    private void spring(Class<?> happened, Machine at) {
+        for (Ambush ambush : ambushes) {
+            if (ambush.awaited == happened && --ambush.left == 0) {
+                agenda.tell(() -> "ambush on " + Records.name(happened) + " from " + at);
+                agenda.after(0, () -> faults.strike(ambush.kind, at));
+            }
+        }
+    }
+
+    /** Each other machine is in touch with the first twin, the second or both. */
+    private void splitTwins() {
+        Map<Peer, List<Machine>> twins = new HashMap<>();
+        Set<List<Machine>> apart = new HashSet<>();
+        fleet.all()
+                .forEach(machine -> twins.computeIfAbsent(machine.peer(), _ -> new ArrayList<>())
+                        .add(machine));
+        for (Machine twin : fleet.all()) {
+            List<Machine> pair = twins.getOrDefault(twin.peer(), List.of());
+            if (pair.size() == 2 && pair.getFirst() == twin) {
+                for (Machine other : fleet.all()) {
+                    if (dice.chance(0.7)) {
+                        apart.add(List.of(dice.pick(pair), other));
+                    }
+                }
+            }
+        }
+        if (!apart.isEmpty()) {
+            network.obstruct(
+                    (from, to, _) -> apart.contains(List.of(from, to)) || apart.contains(List.of(to, from)), false);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package gavel.rehearsal.sim;
+
+import gavel.rehearsal.sim.cast.Size;
+import gavel.rehearsal.sim.check.Violation;
+import java.util.Optional;
+
+/**
+ * How one simulated day went.
+ *
+ * @param fingerprint a hash of all traffic, the same whenever the seed is run on the same code
+ */
+public record Report(long seed, Size size, Counts counts, long fingerprint, Optional<Violation> violation) {
+    /**
+     * What one or more days held, which shows that the invariants had something to judge.
+     *
+     * @param entries bids and withdrawals that clients sent
+     * @param revealed entries under logged cuts
+     * @param longestRecoveryMs from the healing or the last close, whichever came later, to the last result
+     */
+    public record Counts(
+            long days,
+            long daysWithLiars,
+            long events,
+            long faults,
+            long settled,
+            long cancelled,
+            long entries,
+            long receipts,
+            long revealed,
+            long longestRecoveryMs) {
+        public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+        public Counts plus(Counts other) {
+            return new Counts(
+                    days + other.days,
+                    daysWithLiars + other.daysWithLiars,
+                    events + other.events,
+                    faults + other.faults,
+                    settled + other.settled,
+                    cancelled + other.cancelled,
+                    entries + other.entries,
+                    receipts + other.receipts,
+                    revealed + other.revealed,
+                    Math.max(longestRecoveryMs, other.longestRecoveryMs));
+        }
+    }
+
+    /** One line that names the seed and, if it failed, the invariant. */
+    public String verdict() {
+        return "seed " + seed + " (" + size + "): "
+                + violation
+                        .map(broken -> broken.invariant() + ": " + broken.getMessage())
+                        .orElse("passed");
+    }
+}

@@ -1,0 +1,245 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
+import static gavel.rehearsal.sim.world.Agenda.MS;
+import static gavel.rehearsal.sim.world.Agenda.SECOND;
+
+import gavel.core.Validator;
+import gavel.rehearsal.sim.cast.Keys;
+import gavel.rehearsal.sim.cast.Market;
+import gavel.rehearsal.sim.cast.Sale;
+import gavel.rehearsal.sim.cast.Size;
+import gavel.rehearsal.sim.cast.Trader;
+import gavel.rehearsal.sim.check.AuctionWatch;
+import gavel.rehearsal.sim.check.Invariant;
+import gavel.rehearsal.sim.check.Violation;
+import gavel.rehearsal.sim.check.Witness;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Agenda.Detail;
+import gavel.rehearsal.sim.world.Dice;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.rehearsal.sim.world.Network;
+import gavel.rehearsal.sim.world.Weather;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * One day, wholly decided by its seed: accounts are opened, auctions close amid faults, a quorum is healed and must
+ * serve every result in time, and on some days that quorum then runs one more auction.
+ */
+public final class Simulation {
+    private static final long PROMISED_NS = 30 * SECOND;
+    private static final long LOOK_EVERY_NS = 50 * MS;
+
+    /** Far more than any day needs. Past it, something is spinning. */
+    private static final long MOST_EVENTS = 20_000_000;
+
+    private final long seed;
+    private final Dice dice;
+    private final Size size;
+    private final Plot plot;
+    private final Keys keys;
+    private final Agenda agenda;
+    private final Network network;
+    private final Witness witness;
+    private final Fleet fleet;
+    private final Nemesis nemesis;
+    private final Market market;
+    private final Exchange exchange;
+    private long recoveryNs;
+
+    private Simulation(long seed, Detail detail, Consumer<String> trace) {
+        this.seed = seed;
+        dice = new Dice(seed).fork();
+        size = Size.of(seed, dice);
+        plot = Plot.draw(size, dice);
+        keys = Keys.of(size);
+        agenda = new Agenda(detail, trace);
+        network = new Network(agenda, Weather.draw(dice), dice.fork());
+        witness = new Witness(keys, plot.lies().keySet(), agenda);
+        network.tap(witness);
+        fleet = new Fleet(keys, size, plot, witness, agenda, network, dice.fork());
+        nemesis = new Nemesis(size, plot, fleet, network, agenda, dice.fork());
+        market = new Market(keys.cluster(), dice.fork());
+        exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
+    }
+
+    public static Report run(long seed) {
+        return run(seed, Detail.NOTHING, _ -> {});
+    }
+
+    /** Tracing changes nothing that happens. */
+    public static Report run(long seed, Detail detail, Consumer<String> trace) {
+        Simulation day = new Simulation(seed, detail, trace);
+        try {
+            day.live();
+            return day.report(Optional.empty());
+        } catch (Violation violation) {
+            return day.report(Optional.of(violation));
+        } catch (RuntimeException thrown) {
+            return day.report(
+                    Optional.of(new Violation(Invariant.NOTHING_THROWS, "outside the core: " + thrown, thrown)));
+        }
+    }
+
+    private void live() {
+        agenda.tell(() -> "seed " + seed + ": " + size + "; " + plot + "; " + network.weather());
+        openAccounts();
+        long lastCloseNs = planAuctions();
+        runUntil(lastCloseNs + (dice.chance(0.15) ? -dice.spanNs(10, 1000) : dice.spanNs(300, 8000)), () -> false);
+        List<Machine> healed = nemesis.heal();
+        requireResults(healed, Math.max(agenda.nowNs(), lastCloseNs));
+        if (dice.chance(0.25)) {
+            requireAnotherAuction(healed);
+        }
+    }
+
+    /** Early faults may well keep this from finishing. The day then goes on with whatever the log has. */
+    private void openAccounts() {
+        for (Machine machine : fleet.all()) {
+            machine.setClock(dice.nextLong(-5 * MS, 5 * MS));
+            agenda.at(dice.spanNs(0.1, 200), machine::start);
+        }
+        if (dice.chance(0.2)) {
+            nemesis.troubleTheStart();
+        }
+        exchange.enrol(market.traders());
+        runUntil(20 * SECOND, exchange::isDone);
+        exchange.credit(market.traders());
+        runUntil(25 * SECOND, exchange::isDone);
+    }
+
+    /** Returns the last close. */
+    private long planAuctions() {
+        long startNs = agenda.nowNs();
+        long firstCloseNs = startNs + 3500 * MS;
+        long lastCloseNs = firstCloseNs;
+        int auctions = dice.pick(List.of(1, 1, 2, 2, 3));
+        for (int number = 1; number <= auctions; number++) {
+            boolean first = number == 1;
+            long closeNs = firstCloseNs + (first || dice.chance(0.2) ? 0 : dice.nextLong(-500 * MS, 3 * SECOND));
+            Sale sale = market.roughSale(
+                    "auction-" + number, closeNs, first ? dice.between(100, 140) : dice.between(6, 40));
+            agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
+            exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
+            bidding(sale).rush();
+            if (first || dice.nextBoolean()) {
+                nemesis.trouble(closeNs);
+            }
+            if (dice.chance(first ? 0.05 : 0.25)) {
+                exchange.cancel(closeNs + dice.nextLong(-SECOND, SECOND / 2), sale);
+            }
+            lastCloseNs = Math.max(lastCloseNs, closeNs);
+        }
+        for (int left = dice.between(0, 3); left > 0; left--) {
+            exchange.meddle(
+                    dice.nextBoolean()
+                            ? startNs + dice.nextLong(SECOND)
+                            : firstCloseNs + dice.nextLong(-SECOND, SECOND),
+                    dice.pick(market.traders()));
+        }
+        return lastCloseNs;
+    }
+
+    private Bidding bidding(Sale sale) {
+        return new Bidding(keys.cluster(), witness.watch(sale), fleet, agenda, dice.fork(), nemesis::onReceipt);
+    }
+
+    private void requireResults(List<Machine> healed, long fromNs) {
+        require(fromNs, () -> shortfall(healed));
+        recoveryNs = Math.max(recoveryNs, agenda.nowNs() - fromNs);
+        agenda.tell(() -> "every healed process serves every result");
+        for (AuctionWatch auction : witness.auctions()) {
+            if (auction.isSettled()) {
+                for (Machine machine : dice.some(healed, 2 * size.shards())) {
+                    witness.audit(machine, machine.validator().orElseThrow(), auction);
+                }
+            }
+        }
+    }
+
+    /** Results alone would not show that the lanes still work. */
+    private void requireAnotherAuction(List<Machine> healed) {
+        Trader trader = market.newcomer();
+        exchange.enrol(List.of(trader));
+        require(agenda.nowNs(), () -> shortfall(healed));
+        Sale sale = market.plainSale("afterwards", agenda.nowNs() + PROMISED_NS / 2, trader);
+        agenda.tell(() -> sale + " closes at " + sale.closesAtNs() / 1e9);
+        exchange.list(agenda.nowNs(), sale);
+        bidding(sale)
+                .insist(healed.stream()
+                        .filter(machine -> machine.peer().shard() == trader.shard())
+                        .toList());
+        requireResults(healed, sale.closesAtNs());
+        PROGRESS.require(
+                witness.auctions().getLast().acknowledged() > 0,
+                () -> "a healed quorum gave no receipt in " + PROMISED_NS / 2 / SECOND + " s");
+    }
+
+    /** The first thing that the healed processes have yet to do. */
+    private Optional<String> shortfall(List<Machine> healed) {
+        for (AuctionWatch auction : witness.auctions()) {
+            if (!auction.isSettled() && !auction.isCancelled()) {
+                return Optional.of(auction.sale() + (auction.isClosed() ? " is not settled" : " has no close entry"));
+            }
+        }
+        if (!exchange.isDone()) {
+            return Optional.of("an order is not in the log");
+        }
+        return healed.stream()
+                .flatMap(machine -> shortfall(machine.validator().orElseThrow()).map(what -> machine + what).stream())
+                .findFirst();
+    }
+
+    private Optional<String> shortfall(Validator validator) {
+        if (!validator.self().active() || validator.refilling()) {
+            return Optional.of(" has not recovered");
+        }
+        if (validator.log().ledger().height() < witness.logHeight()) {
+            return Optional.of(" is behind the log");
+        }
+        return witness.auctions().stream()
+                .filter(auction -> auction.isSettled()
+                        && !validator.results().hasRows(auction.sale().id()))
+                .map(auction -> " does not serve the result and rows of " + auction.sale())
+                .findFirst();
+    }
+
+    private void require(long fromNs, Supplier<Optional<String>> shortfall) {
+        runUntil(fromNs + PROMISED_NS, () -> shortfall.get().isEmpty());
+        Optional<String> missing = shortfall.get();
+        PROGRESS.require(missing.isEmpty(), () -> "after " + PROMISED_NS / SECOND + " s, " + missing.orElseThrow());
+    }
+
+    private void runUntil(long limitNs, BooleanSupplier done) {
+        while (agenda.nowNs() < limitNs && !done.getAsBoolean()) {
+            long lookNs = Math.min(limitNs, agenda.nowNs() + LOOK_EVERY_NS);
+            while (agenda.step(lookNs)) {
+                PROGRESS.require(agenda.eventCount() < MOST_EVENTS, () -> "the day never runs out of events");
+            }
+        }
+    }
+
+    private Report report(Optional<Violation> violation) {
+        Report.Counts counts = new Report.Counts(
+                1,
+                plot.lies().isEmpty() ? 0 : 1,
+                agenda.eventCount(),
+                nemesis.faultCount(),
+                sum(auction -> auction.isSettled() ? 1 : 0),
+                sum(auction -> auction.isCancelled() ? 1 : 0),
+                sum(auction -> auction.sale().bids().size()),
+                sum(AuctionWatch::acknowledged),
+                sum(auction -> auction.inCut().size()),
+                recoveryNs / MS);
+        return new Report(seed, size, counts, network.fingerprint(), violation);
+    }
+
+    private long sum(ToLongFunction<AuctionWatch> each) {
+        return witness.auctions().stream().mapToLong(each).sum();
+    }
+}

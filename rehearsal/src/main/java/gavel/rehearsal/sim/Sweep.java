@@ -1,0 +1,88 @@
+package gavel.rehearsal.sim;
+
+import gavel.rehearsal.sim.Report.Counts;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Runs a range of seeds on many threads. The seeds that it gets through are always the first of the range. */
+public final class Sweep {
+    /** The most failures that a summary lists. It counts them all. */
+    private static final int LISTED = 100;
+
+    /**
+     * @param daysBySize by quorum and validators, such as "14 of 21"
+     * @param failures the first few verdicts
+     */
+    public record Summary(
+            long firstSeed,
+            Counts counts,
+            SortedMap<String, Long> daysBySize,
+            long shardedDays,
+            long failed,
+            List<String> failures) {}
+
+    private final SortedMap<String, Long> daysBySize = new TreeMap<>();
+    private final List<Report> failures = new ArrayList<>();
+    private Counts counts = Counts.NONE;
+    private long shardedDays;
+    private long failed;
+
+    private Sweep() {}
+
+    /**
+     * @param goOn asked before each day
+     * @param onDay called for one day at a time
+     */
+    public static Summary run(long firstSeed, long days, int threads, BooleanSupplier goOn, Consumer<Report> onDay)
+            throws InterruptedException {
+        Sweep sweep = new Sweep();
+        AtomicLong started = new AtomicLong();
+        Callable<Boolean> worker = () -> {
+            for (long day; goOn.getAsBoolean() && (day = started.getAndIncrement()) < days; ) {
+                sweep.add(Simulation.run(firstSeed + day), onDay);
+            }
+            return true;
+        };
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (Future<Boolean> done : pool.invokeAll(Collections.nCopies(threads, worker))) {
+                done.get();
+            }
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("the simulator itself failed", e.getCause());
+        }
+        return sweep.summary(firstSeed);
+    }
+
+    private synchronized void add(Report report, Consumer<Report> onDay) {
+        counts = counts.plus(report.counts());
+        daysBySize.merge(report.size().quorum() + " of " + report.size().validators(), 1L, Long::sum);
+        shardedDays += report.size().shards() > 1 ? 1 : 0;
+        if (report.violation().isPresent() && failed++ < LISTED) {
+            failures.add(report);
+        }
+        onDay.accept(report);
+    }
+
+    private synchronized Summary summary(long firstSeed) {
+        failures.sort(Comparator.comparingLong(Report::seed));
+        return new Summary(
+                firstSeed,
+                counts,
+                daysBySize,
+                shardedDays,
+                failed,
+                failures.stream().map(Report::verdict).toList());
+    }
+}

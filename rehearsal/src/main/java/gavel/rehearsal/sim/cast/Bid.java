@@ -1,0 +1,36 @@
+package gavel.rehearsal.sim.cast;
+
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.wire.Digest;
+
+/**
+ * One lane entry, a bid or a withdrawal, with the truth about it.
+ *
+ * @param shard the one it was made for
+ * @param signed whether its signature verifies under the key in it
+ * @param proved whether its ciphertext was sealed for this very slot
+ * @param cents what it opens to, or {@link Amounts#UNOPENABLE}
+ */
+public record Bid(Digest auction, int shard, Entries entry, boolean signed, boolean proved, long cents) {
+    public Digest slot() {
+        return entry.slot(auction, shard, 0);
+    }
+
+    public Digest leaf() {
+        return entry.leaf(0);
+    }
+
+    /** The same slot under a signature that does not verify. */
+    public Bid withBrokenSignature() {
+        byte[] bytes = entry.bytes().clone();
+        bytes[Entries.SIGNATURE_AT + 40]++;
+        return new Bid(auction, shard, new Entries(bytes), false, proved, cents);
+    }
+
+    @Override
+    public String toString() {
+        return (entry.isWithdrawal(0) ? "withdrawal " : "bid ")
+                + slot().toString().substring(0, 6);
+    }
+}

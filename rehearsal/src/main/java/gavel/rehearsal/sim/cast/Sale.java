@@ -1,0 +1,24 @@
+package gavel.rehearsal.sim.cast;
+
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Listing;
+import gavel.protocol.bid.Amounts;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.wire.Digest;
+import java.util.List;
+
+/** One auction, with all that anyone will try to put into it. */
+public record Sale(Digest id, Listing listing, List<Reserve> reserves, List<Bid> bids) {
+    /** @param cents {@link Amounts#UNOPENABLE} if it was not sealed for its lot */
+    public record Reserve(Ciphertext sealed, long cents) {}
+
+    /** The close on the agenda's time scale. */
+    public long closesAtNs() {
+        return listing.closeNs() - Agenda.EPOCH_NS;
+    }
+
+    @Override
+    public String toString() {
+        return listing.name();
+    }
+}

@@ -1,0 +1,246 @@
+package gavel.rehearsal.sim.check;
+
+import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
+import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
+import static gavel.rehearsal.sim.check.Invariant.RANKS_FOLLOW_TIME;
+import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
+import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
+import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
+
+import gavel.core.tally.Published;
+import gavel.core.tally.Results;
+import gavel.protocol.Cluster;
+import gavel.protocol.close.Cut;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.SlotFate;
+import gavel.rehearsal.sim.cast.Bid;
+import gavel.rehearsal.sim.cast.Sale;
+import gavel.rehearsal.sim.check.NaiveTally.Copy;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One auction's true story, from the receipts through the cut to the result that the model expects. */
+public final class AuctionWatch {
+    private record Acknowledged(Bid bid, Rank rank, long atNs) {}
+
+    private final Cluster cluster;
+    private final Sale sale;
+    private final boolean hasLiars;
+    private final Agenda agenda;
+    private final LaneWatch lanes;
+    private final Map<Digest, Bid> byLeaf = new HashMap<>();
+    private final Map<Digest, Long> slotSentAtNs = new HashMap<>();
+    private final List<Acknowledged> receipts = new ArrayList<>();
+    private final Map<Integer, List<Copy>> cuts = new TreeMap<>();
+    private final Set<Result> resultsChecked = new HashSet<>();
+    private @Nullable NaiveTally model;
+    private boolean cancelled;
+    private boolean settled;
+
+    AuctionWatch(Cluster cluster, Sale sale, Set<Integer> liars, Agenda agenda) {
+        this.cluster = cluster;
+        this.sale = sale;
+        this.hasLiars = !liars.isEmpty();
+        this.agenda = agenda;
+        this.lanes = new LaneWatch(cluster, sale, liars, agenda);
+        sale.bids().forEach(bid -> byLeaf.put(bid.leaf(), bid));
+    }
+
+    public Sale sale() {
+        return sale;
+    }
+
+    public boolean isCancelled() {
+        return cancelled;
+    }
+
+    public boolean isSettled() {
+        return settled;
+    }
+
+    /** Whether its close entry is in the log. */
+    public boolean isClosed() {
+        return model != null;
+    }
+
+    /** How many different entries have had a receipt. */
+    public int acknowledged() {
+        return (int) receipts.stream().map(Acknowledged::bid).distinct().count();
+    }
+
+    /** Every entry under the cuts that are in the log. */
+    public List<Bid> inCut() {
+        return copies().stream().map(Copy::bid).toList();
+    }
+
+    public void sent(Bid bid) {
+        slotSentAtNs.putIfAbsent(bid.slot(), agenda.nowNs());
+    }
+
+    /** A client could now hold a verified receipt. */
+    public void acknowledge(Bid bid, Rank rank) {
+        Acknowledged receipt = new Acknowledged(bid, rank, agenda.nowNs());
+        receipts.add(receipt);
+        requireInCut(receipt);
+    }
+
+    /** Holds all that an honest process would now tell a reader against the model. */
+    void read(Machine machine, Results results) {
+        results.published(sale.id()).ifPresent(published -> {
+            requireModelled(published.result().result());
+            results.pages(sale.id(), 0, 0, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                    .ifPresent(pages -> readRows(machine, published, pages));
+        });
+    }
+
+    /** Asks an honest process, which has the rows, what became of each slot of its shard. */
+    void readFates(Machine machine, Results results) {
+        Map<Digest, RevealedRow> expected = new HashMap<>();
+        model().rows(machine.peer().shard()).forEach(row -> expected.put(row.slot(), row));
+        Published published = results.published(sale.id()).orElseThrow();
+        ANSWERS_VERIFY.require(published.result().verify(cluster), () -> machine + " serves an uncertified result");
+        for (Bid bid : sale.bids()) {
+            if (bid.shard() == machine.peer().shard()) {
+                SlotFate fate = results.fate(sale.id(), bid.slot());
+                RevealedRow row = expected.get(bid.slot());
+                RESULTS_MATCH_THE_MODEL.require(
+                        fate instanceof SlotFate.Included(var proof)
+                                ? row != null
+                                        && proof.under(published.summary(), bid.slot())
+                                                .equals(Optional.of(row))
+                                : row == null && fate instanceof SlotFate.Excluded,
+                        () -> machine + " says " + fate + " of " + bid + ", whose row is " + row);
+            }
+        }
+    }
+
+    LaneWatch lanes() {
+        return lanes;
+    }
+
+    boolean isCut() {
+        return cuts.size() == cluster.shards();
+    }
+
+    void cut(int shard, Cut cut) {
+        if (cuts.containsKey(shard)) {
+            return;
+        }
+        List<Copy> copies = new ArrayList<>();
+        for (StampedBatch batch : lanes.under(cut)) {
+            for (int i = 0; i < batch.entries().count(); i++) {
+                Bid bid = byLeaf.get(batch.entries().leaf(i));
+                REVEALED_WAS_CERTIFIED_IN_TIME.require(bid != null, () -> sale + " has an entry that nobody sent");
+                copies.add(new Copy(Objects.requireNonNull(bid), batch.rank(i)));
+            }
+        }
+        copies.sort(Comparator.comparing(Copy::rank));
+        cuts.put(shard, copies);
+        receipts.stream().filter(receipt -> receipt.bid().shard() == shard).forEach(this::requireInCut);
+        if (!hasLiars) {
+            requireRanksFollowTime(shard, copies);
+        }
+    }
+
+    void close(Books.Admitted admitted) {
+        model = new NaiveTally(cluster, sale, admitted, copies());
+    }
+
+    void cancel() {
+        ONE_LOG.require(!isClosed(), () -> sale + " was cancelled after its close entry");
+        cancelled = true;
+    }
+
+    /** Returns the winners. */
+    List<Offer> settle(Result result) {
+        requireModelled(result);
+        settled = true;
+        return model().lots().stream().flatMap(lot -> lot.winner().stream()).toList();
+    }
+
+    private List<Copy> copies() {
+        return cuts.values().stream().flatMap(List::stream).toList();
+    }
+
+    private NaiveTally model() {
+        RESULTS_MATCH_THE_MODEL.require(isClosed(), () -> sale + " has a result and no close entry");
+        return Objects.requireNonNull(model);
+    }
+
+    private void requireInCut(Acknowledged receipt) {
+        List<Copy> cut = cuts.get(receipt.bid().shard());
+        RECEIPTS_ARE_REVEALED.require(
+                cut == null
+                        || cut.stream()
+                                .anyMatch(copy ->
+                                        copy.bid().entry().equals(receipt.bid().entry())
+                                                && copy.rank().compareTo(receipt.rank()) <= 0),
+                () -> "%s had a receipt for batch %d of lane %s in shard %d, and the cut of %s has no copy that early"
+                        .formatted(
+                                receipt.bid(),
+                                receipt.rank().batch(),
+                                receipt.rank().lane(),
+                                receipt.rank().shard(),
+                                sale));
+    }
+
+    private void requireRanksFollowTime(int shard, List<Copy> copies) {
+        for (Copy later : copies) {
+            long sentAtNs = slotSentAtNs.getOrDefault(later.bid().slot(), 0L);
+            for (Acknowledged earlier : receipts) {
+                RANKS_FOLLOW_TIME.require(
+                        earlier.bid().shard() != shard
+                                || earlier.atNs() >= sentAtNs
+                                || earlier.rank().compareTo(later.rank()) < 0,
+                        () -> later.bid() + " ranks " + later.rank() + ", but was sent after " + earlier.bid()
+                                + " had its receipt for " + earlier.rank());
+            }
+        }
+    }
+
+    private void requireModelled(Result result) {
+        if (resultsChecked.add(result)) {
+            RESULTS_MATCH_THE_MODEL.require(resultsChecked.size() == 1, () -> sale + " has two results");
+            requireSame("the result of " + sale, model().lots(), result.lots());
+        }
+    }
+
+    private void readRows(Machine machine, Published published, List<ProvedPage> pages) {
+        List<RevealedRow> rows = new ArrayList<>();
+        for (ProvedPage page : pages) {
+            ANSWERS_VERIFY.require(page.isUnder(published.summary()), () -> machine + " serves a page with no proof");
+            LotResult lot = published.result().result().lots().get(page.page().lot());
+            rows.addAll(page.rows(lot));
+        }
+        requireSame(machine + "'s rows of " + sale, model().rows(machine.peer().shard()), rows);
+    }
+
+    private static <T> void requireSame(String what, List<T> expected, List<T> actual) {
+        RESULTS_MATCH_THE_MODEL.require(
+                expected.equals(actual),
+                () -> "%s: the model alone has %s, and the validator alone has %s"
+                        .formatted(what, without(expected, actual), without(actual, expected)));
+    }
+
+    private static <T> List<T> without(List<T> all, List<T> others) {
+        return all.stream().filter(one -> !others.contains(one)).limit(2).toList();
+    }
+}

@@ -1,0 +1,131 @@
+package gavel.rehearsal.sim.check;
+
+import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The accounts, kept the naive way from the orders that the log applied. It shares no code with the ledger. */
+final class Books {
+    record Position(long balance, long charged, long paidOut) {}
+
+    /** Who may bid in an auction, and each account's funds at its close entry. */
+    record Admitted(Map<VerifyingKey, String> accounts, Map<String, Long> funds) {}
+
+    private record Payout(String account, long cents, Set<Digest> waitsFor) {}
+
+    private final SortedMap<String, Position> positions = new TreeMap<>();
+    private final Map<String, VerifyingKey> keys = new HashMap<>();
+    private final Set<String> suspended = new HashSet<>();
+    private final Map<Digest, Map<VerifyingKey, String>> unsettled = new LinkedHashMap<>();
+    private final List<Payout> payouts = new ArrayList<>();
+
+    static Map<String, Position> positions(Ledger ledger) {
+        Map<String, Position> positions = new TreeMap<>();
+        IntStream.range(0, ledger.accountCount())
+                .mapToObj(ledger::account)
+                .forEach(account -> positions.put(
+                        account.name(),
+                        new Position(
+                                account.balance().cents(),
+                                account.charged().cents(),
+                                account.paidOut().cents())));
+        return positions;
+    }
+
+    Map<String, Position> positions() {
+        return new TreeMap<>(positions);
+    }
+
+    /** In the order listed. */
+    List<Digest> unsettled() {
+        return List.copyOf(unsettled.keySet());
+    }
+
+    /** Takes an order about accounts that the log did not refuse. */
+    void apply(Instruction instruction) {
+        switch (instruction) {
+            case Instruction.Enrol(var rows) ->
+                rows.forEach(row -> {
+                    keys.put(row.account(), row.key());
+                    positions.put(row.account(), new Position(0, 0, 0));
+                    unsettled.values().forEach(admitted -> admitted.put(row.key(), row.account()));
+                });
+            case Instruction.Credit(var _, var rows) ->
+                rows.forEach(row -> move(row.account(), row.amount().cents(), 0, 0));
+            case Instruction.PayOut(var _, var rows) -> {
+                rows.forEach(row ->
+                        payouts.add(new Payout(row.account(), row.amount().cents(), new HashSet<>(unsettled()))));
+                payWhatIsDue();
+            }
+            case Instruction.Suspend(String account, boolean barred) when barred -> suspended.add(account);
+            case Instruction.Suspend(String account, var _) -> suspended.remove(account);
+            case Instruction.ChangeKey(String account, VerifyingKey key) -> keys.put(account, key);
+            default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
+        }
+    }
+
+    void list(Digest auction) {
+        Map<VerifyingKey, String> admitted = new HashMap<>();
+        keys.forEach((account, key) -> admitted.put(key, account));
+        admitted.values().removeAll(suspended);
+        unsettled.put(auction, admitted);
+    }
+
+    Admitted close(Digest auction) {
+        Map<String, Long> funds = new HashMap<>();
+        positions.forEach((account, position) -> funds.put(account, position.balance()));
+        payouts.stream()
+                .filter(payout -> !payout.waitsFor().contains(auction))
+                .forEach(payout ->
+                        funds.computeIfPresent(payout.account(), (_, had) -> Math.max(0, had - payout.cents())));
+        return new Admitted(Map.copyOf(Objects.requireNonNull(unsettled.get(auction))), funds);
+    }
+
+    void charge(String account, long cents) {
+        move(account, 0, cents, 0);
+    }
+
+    void end(Digest auction) {
+        unsettled.remove(auction);
+        payouts.forEach(payout -> payout.waitsFor().remove(auction));
+        payWhatIsDue();
+    }
+
+    private void payWhatIsDue() {
+        for (Payout payout : payouts) {
+            if (payout.waitsFor().isEmpty()) {
+                move(
+                        payout.account(),
+                        0,
+                        0,
+                        Math.min(payout.cents(), of(payout.account()).balance()));
+            }
+        }
+        payouts.removeIf(payout -> payout.waitsFor().isEmpty());
+    }
+
+    private void move(String account, long credit, long charge, long payout) {
+        Position old = of(account);
+        long balance = old.balance() + credit - charge - payout;
+        MONEY_MATCHES_THE_MODEL.require(balance >= 0, () -> account + " is overdrawn");
+        positions.put(account, new Position(balance, old.charged() + charge, old.paidOut() + payout));
+    }
+
+    private Position of(String account) {
+        return Objects.requireNonNull(positions.get(account), account);
+    }
+}

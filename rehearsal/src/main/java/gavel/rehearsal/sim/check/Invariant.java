@@ -1,0 +1,45 @@
+package gavel.rehearsal.sim.check;
+
+import java.util.Locale;
+import java.util.function.Supplier;
+
+/** What must hold on every simulated day. */
+public enum Invariant {
+    /** No two batches at one place in a lane ever have the votes for a certificate, collected or not. */
+    ONE_CERTIFICATE_PER_PLACE,
+    /** Each receipt's entry is in the cut, at the receipt's rank or an earlier one. */
+    RECEIPTS_ARE_REVEALED,
+    /** Each batch in the cut had a quorum's votes, given before the close by each voter's clock and before its seal. */
+    REVEALED_WAS_CERTIFIED_IN_TIME,
+    /** In one shard and with no liars, a bid that had its receipt before another was sent ranks first. */
+    RANKS_FOLLOW_TIME,
+    /** Every proof that an honest validator gives a client verifies. */
+    ANSWERS_VERIFY,
+    /** No two blocks are ever committed at one height. */
+    ONE_LOG,
+    /** No honest validator sends an amount, or anything that helps to open one, before the close entry. */
+    SEALED_UNTIL_THE_CLOSE_ENTRY,
+    /** No honest validator helps to open a ciphertext that is not well signed and in the cut of its own auction. */
+    ONLY_THE_CUT_OPENS,
+    /** With no liars, all that was ever sent opens the whole of an auction or none of it. */
+    ALL_OPEN_OR_NONE,
+    /** Every result, row and rank that an honest validator serves is the naive model's. */
+    RESULTS_MATCH_THE_MODEL,
+    /** Every honest validator's balances are the naive model's, at every height of the log. */
+    MONEY_MATCHES_THE_MODEL,
+    /** No honest process throws. */
+    NOTHING_THROWS,
+    /** Once a quorum is healed, each of its members serves every result within 30 seconds, and bids get receipts. */
+    PROGRESS;
+
+    public void require(boolean holds, Supplier<String> otherwise) {
+        if (!holds) {
+            throw new Violation(this, otherwise.get(), null);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,206 @@
+package gavel.rehearsal.sim.check;
+
+import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
+import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
+
+import gavel.core.Validator;
+import gavel.core.message.LogMessage;
+import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Body;
+import gavel.protocol.log.Commit;
+import gavel.protocol.log.Phase;
+import gavel.protocol.quorum.Voice;
+import gavel.protocol.quorum.Vote;
+import gavel.rehearsal.lies.Records;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The one control log, pieced together from every commit that anyone sends or holds, and replayed into the model. */
+final class LogWatch {
+    private final Cluster cluster;
+    private final Set<Integer> liars;
+    private final Agenda agenda;
+    private final Function<Digest, AuctionWatch> auctions;
+    private final Books books = new Books();
+    private final Map<Long, BlockHeader> committed = new HashMap<>();
+    private final Map<Digest, Map<Integer, Vote>> commitVotes = new HashMap<>();
+    private final Map<Long, BlockHeader> committable = new HashMap<>();
+    private final Map<Digest, Body> bodies = new HashMap<>();
+    private final Map<Digest, Outcome> outcomes = new HashMap<>();
+    private final List<Map<String, Books.Position>> moneyByHeight = new ArrayList<>(List.of(Map.of()));
+    private final Map<Machine, Long> inspectedHeights = new HashMap<>();
+
+    LogWatch(Cluster cluster, Set<Integer> liars, Agenda agenda, Function<Digest, AuctionWatch> auctions) {
+        this.cluster = cluster;
+        this.liars = liars;
+        this.agenda = agenda;
+        this.auctions = auctions;
+    }
+
+    long height() {
+        return moneyByHeight.size() - 1L;
+    }
+
+    Optional<Outcome> outcome(Order order) {
+        return Optional.ofNullable(outcomes.get(order.subject()));
+    }
+
+    void sent(Machine from, LogMessage message) {
+        if (message instanceof LogMessage.Voted voted
+                && voted.phase() == Phase.COMMIT
+                && !liars.contains(from.peer().validator())) {
+            count(voted);
+        }
+        Records.find(message, Body.class).forEach(body -> bodies.putIfAbsent(body.digest(), body));
+        Records.find(message, Commit.class).forEach(this::learn);
+        replay();
+    }
+
+    /** Holds an honest process's ledger against the model, if it has moved. */
+    void inspect(Machine machine, Validator validator) {
+        Ledger ledger = validator.log().ledger();
+        long height = ledger.height();
+        if (Objects.equals(inspectedHeights.put(machine, height), height)) {
+            return;
+        }
+        validator.log().state().commit().ifPresent(this::learn);
+        replay();
+        ONE_LOG.require(height <= height(), () -> machine + " applied block " + height + ", which is not committed");
+        Map<String, Books.Position> actual = Books.positions(ledger);
+        Map<String, Books.Position> expected = moneyByHeight.get((int) height);
+        MONEY_MATCHES_THE_MODEL.require(
+                actual.equals(expected),
+                () -> machine + " has " + actual + " at height " + height + ", not " + expected);
+    }
+
+    /** A block that could be committed counts, though nobody may ever collect its votes. */
+    private void count(LogMessage.Voted voted) {
+        BlockHeader header = voted.header();
+        Map<Integer, Vote> votes =
+                commitVotes.computeIfAbsent(Phase.COMMIT.statement(voted.view(), header), _ -> new TreeMap<>());
+        votes.put(voted.vote().validator(), voted.vote());
+        if (!header.equals(committable.get(header.height()))
+                && Voice.choose(votes.values(), cluster.quorum() - liars.size()).isPresent()) {
+            ONE_LOG.require(
+                    committable.put(header.height(), header) == null,
+                    () -> "a second block at height " + header.height() + " has commit votes from " + votes.keySet()
+                            + " in view " + voted.view());
+        }
+    }
+
+    private void learn(Commit commit) {
+        BlockHeader known = committed.get(commit.height());
+        if (!commit.header().equals(known) && commit.verify(cluster)) {
+            ONE_LOG.require(known == null, () -> "both " + known + " and " + commit.header() + " are committed");
+            committed.put(commit.height(), commit.header());
+        }
+    }
+
+    private void replay() {
+        for (BlockHeader next = committed.get(height() + 1); next != null; next = committed.get(height() + 1)) {
+            Body body = bodies.get(next.commands());
+            if (body == null) {
+                return;
+            }
+            BlockHeader parent = committed.get(height());
+            ONE_LOG.require(
+                    parent == null || parent.digest().equals(next.parent()),
+                    () -> "block " + (height() + 1) + " does not follow the one before it");
+            for (Command command : body.commands()) {
+                apply(next, command);
+            }
+            closeNext();
+            moneyByHeight.add(books.positions());
+        }
+    }
+
+    private void apply(BlockHeader header, Command command) {
+        agenda.tell(() -> "block " + header.height() + ": " + describe(header, command));
+        switch (command) {
+            case Order order -> {
+                Outcome outcome = header.decision().orElseThrow().outcome();
+                ONE_LOG.require(outcomes.put(order.subject(), outcome) == null, () -> "an order was decided twice");
+                apply(order.instruction(), outcome);
+            }
+            case Command.CloseShard(var proof) ->
+                unsettled(proof.auction()).ifPresent(auction -> auction.cut(proof.shard(), proof.cut(cluster)));
+            case Command.Settle(var settlement) ->
+                unsettled(settlement.auction()).ifPresent(auction -> {
+                    auction.settle(settlement.result().result())
+                            .forEach(won ->
+                                    books.charge(won.account(), won.amount().cents()));
+                    books.end(settlement.auction());
+                });
+            case Command.PublishBlind _, Command.HoldShard _ -> {}
+        }
+    }
+
+    private void apply(Instruction instruction, Outcome outcome) {
+        switch (outcome) {
+            case Outcome.Applied _ -> books.apply(instruction);
+            case Outcome.Listed(Digest auction) -> books.list(auction);
+            case Outcome.Cancelled(Digest auction, var _) -> {
+                auctions.apply(auction).cancel();
+                books.end(auction);
+            }
+            case Outcome.Repeated _, Outcome.Refused _ -> {}
+        }
+    }
+
+    /** One auction at a time has its close entry: the first listed of those with every shard's cut. */
+    private void closeNext() {
+        List<AuctionWatch> unsettled = books.unsettled().stream().map(auctions).toList();
+        if (unsettled.stream().noneMatch(AuctionWatch::isClosed)) {
+            unsettled.stream().filter(AuctionWatch::isCut).findFirst().ifPresent(auction -> {
+                agenda.tell(() -> "close entry of " + auction.sale());
+                auction.close(books.close(auction.sale().id()));
+            });
+        }
+    }
+
+    private Optional<AuctionWatch> unsettled(Digest auction) {
+        return Optional.of(auction).filter(books.unsettled()::contains).map(auctions);
+    }
+
+    private String describe(BlockHeader header, Command command) {
+        return switch (command) {
+            case Order order ->
+                order.instruction().getClass().getSimpleName() + " -> "
+                        + header.decision()
+                                .map(decision -> decision.outcome().getClass().getSimpleName())
+                                .orElse("nothing");
+            case Command.CloseShard(var proof) ->
+                "cut of " + name(proof.auction()) + " in shard " + proof.shard() + ", reported by "
+                        + proof.reports().stream()
+                                .map(report -> report.vote().validator())
+                                .toList()
+                        + ": "
+                        + proof.cut(cluster).tips().stream()
+                                .map(tip -> tip.lane() + " to " + tip.number())
+                                .toList();
+            case Command.PublishBlind(var blind) -> "blind of " + blind.validator() + " for " + name(blind.auction());
+            case Command.HoldShard(Digest auction, int shard, var _) -> "shard " + shard + " holds " + name(auction);
+            case Command.Settle(var settlement) -> "settlement of " + name(settlement.auction());
+        };
+    }
+
+    private String name(Digest auction) {
+        return auctions.apply(auction).sale().toString();
+    }
+}

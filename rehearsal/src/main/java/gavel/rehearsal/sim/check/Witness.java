@@ -1,0 +1,109 @@
+package gavel.rehearsal.sim.check;
+
+import gavel.core.Peer;
+import gavel.core.Validator;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMessage;
+import gavel.core.message.Message;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.rehearsal.sim.cast.Keys;
+import gavel.rehearsal.sim.cast.Sale;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.rehearsal.sim.world.Network;
+import gavel.wire.Digest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Sees everything that happens in a day, and throws a {@link Violation} in the event that breaks an invariant. */
+public final class Witness implements Network.Tap {
+    private final Keys keys;
+    private final Set<Integer> liars;
+    private final Agenda agenda;
+    private final Map<Digest, AuctionWatch> auctions = new LinkedHashMap<>();
+    private final LogWatch log;
+    private final Eavesdropper eavesdropper;
+
+    /** @param liars the validators that are dishonest at any time in the day */
+    public Witness(Keys keys, Set<Integer> liars, Agenda agenda) {
+        this.keys = keys;
+        this.liars = liars;
+        this.agenda = agenda;
+        this.log = new LogWatch(keys.cluster(), liars, agenda, this::auction);
+        this.eavesdropper = new Eavesdropper(keys);
+    }
+
+    public AuctionWatch watch(Sale sale) {
+        AuctionWatch auction = new AuctionWatch(keys.cluster(), sale, liars, agenda);
+        auctions.put(sale.id(), auction);
+        eavesdropper.watch(auction);
+        return auction;
+    }
+
+    public List<AuctionWatch> auctions() {
+        return List.copyOf(auctions.values());
+    }
+
+    public boolean isHonest(Machine machine) {
+        return !liars.contains(machine.peer().validator());
+    }
+
+    /** What the log has decided about the order. */
+    public Optional<Outcome> outcome(Order order) {
+        return log.outcome(order);
+    }
+
+    public long logHeight() {
+        return log.height();
+    }
+
+    @Override
+    public void sent(Machine from, List<Peer> to, Message message, byte[] bytes) {
+        if (message instanceof LogMessage ofLog) {
+            log.sent(from, ofLog);
+        } else if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
+            auction(ofLane.auction()).lanes().sent(from, ofLane);
+        }
+        if (isHonest(from)) {
+            // The sender may have committed the close entry in this very event.
+            from.validator().ifPresent(validator -> log.inspect(from, validator));
+            eavesdropper.sent(from, message, bytes);
+        }
+    }
+
+    public void heard(Machine to, Message message) {
+        if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
+            auction(ofLane.auction()).lanes().heard(to, ofLane);
+        }
+    }
+
+    /** After each event on a machine. */
+    public void inspect(Machine machine, Validator validator) {
+        if (isHonest(machine)) {
+            log.inspect(machine, validator);
+        }
+    }
+
+    /** A process has a result, or rows, to serve. */
+    public void published(Machine machine, Validator validator, Digest auction) {
+        if (isHonest(machine)) {
+            log.inspect(machine, validator);
+            auction(auction).read(machine, validator.results());
+        }
+    }
+
+    /** Reads all that an honest process serves of a settled auction. */
+    public void audit(Machine machine, Validator validator, AuctionWatch auction) {
+        auction.read(machine, validator.results());
+        auction.readFates(machine, validator.results());
+    }
+
+    private AuctionWatch auction(Digest id) {
+        return Objects.requireNonNull(auctions.get(id), "an auction that the exchange never made");
+    }
+}

@@ -1,0 +1,171 @@
+package gavel.rehearsal.sim.world;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Validator;
+import gavel.core.message.Message;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's disk and clock, and the process itself while it runs. Every fault is safe to apply in any state. */
+public final class Machine {
+    /** A validator that has been loaded, and the way in for its peers' messages. */
+    public record Program(Validator validator, BiConsumer<Peer, Message> inbox) {}
+
+    /** What runs on the machines, and who watches them. */
+    public interface Operator {
+        Program load(Machine machine, Host host);
+
+        /** Called after each event that ran on the machine. */
+        void inspect(Machine machine, Validator validator);
+
+        /** The process threw, and has been stopped as a real one would be. */
+        void threw(Machine machine, RuntimeException thrown);
+    }
+
+    final Agenda agenda;
+    final Network network;
+    final Dice dice;
+    final Operator operator;
+    private final Peer peer;
+    private final String name;
+    private Disk disk;
+    private final NavigableMap<Long, Long> clockAheadNsFrom = new TreeMap<>(Map.of(0L, 0L));
+    private boolean diskFull;
+    private @Nullable Boot boot;
+
+    public Machine(Peer peer, String name, Disk disk, Agenda agenda, Network network, Operator operator, Dice dice) {
+        this.peer = peer;
+        this.name = name;
+        this.disk = disk;
+        this.agenda = agenda;
+        this.network = network;
+        this.operator = operator;
+        this.dice = dice;
+        network.attach(this);
+    }
+
+    public Peer peer() {
+        return peer;
+    }
+
+    public Disk disk() {
+        return disk;
+    }
+
+    public long wallNs() {
+        return wallNsAt(agenda.nowNs());
+    }
+
+    /** The lowest reading that the clock has had since that moment. It may have been set back. */
+    public long earliestWallNsSince(long sinceNs) {
+        return clockAheadNsFrom.subMap(sinceNs, false, agenda.nowNs(), true).keySet().stream()
+                .mapToLong(this::wallNsAt)
+                .reduce(wallNsAt(sinceNs), Math::min);
+    }
+
+    /** The highest reading that the clock has ever had. */
+    public long latestWallNs() {
+        return clockAheadNsFrom.subMap(0L, false, agenda.nowNs(), true).keySet().stream()
+                .mapToLong(setAtNs -> wallNsAt(setAtNs - 1))
+                .reduce(wallNs(), Math::max);
+    }
+
+    /** The running validator, for looking at. To make it do something, use {@link #call}. */
+    public Optional<Validator> validator() {
+        return Optional.ofNullable(boot).flatMap(Boot::program).map(Program::validator);
+    }
+
+    /** Runs {@code action} on the core's thread, unless the process is down or dies first. */
+    public void call(Consumer<Validator> action) {
+        Boot called = boot;
+        if (called != null) {
+            called.run(() -> called.program().map(Program::validator).ifPresent(action));
+        }
+    }
+
+    public void start() {
+        if (boot == null) {
+            boot = new Boot(this);
+            boot.begin();
+        }
+    }
+
+    /** Loses power: the process ends, and so may any write that was not synced. */
+    public void crash() {
+        if (boot != null) {
+            boot.end();
+            boot = null;
+            disk.losePower(dice);
+        }
+    }
+
+    public void pause() {
+        if (boot != null) {
+            boot.pause();
+        }
+    }
+
+    public void resume() {
+        if (boot != null) {
+            boot.resume();
+        }
+    }
+
+    /** It takes effect a nanosecond later, so that each instant has one reading. */
+    public void setClock(long aheadNs) {
+        clockAheadNsFrom.put(agenda.nowNs() + 1, aheadNs);
+    }
+
+    /** Crashes, and takes this disk for the next start. */
+    public void swapDisk(Disk replacement) {
+        crash();
+        disk = replacement;
+    }
+
+    /** From now on no sync ends. */
+    public void fillDisk() {
+        diskFull = true;
+    }
+
+    /** A write that failed cannot be made good, so making room takes a restart. */
+    public void makeRoom() {
+        if (diskFull) {
+            diskFull = false;
+            crash();
+            start();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private long wallNsAt(long timeNs) {
+        return Agenda.EPOCH_NS + timeNs + clockAheadNsFrom.floorEntry(timeNs).getValue();
+    }
+
+    boolean diskFull() {
+        return diskFull;
+    }
+
+    void receive(Peer from, Message message) {
+        if (boot != null) {
+            boot.receive(from, message);
+        }
+    }
+
+    /** A process's message to itself never meets the network, and dies with the process. */
+    void receiveOwn(Message message) {
+        Boot sender = boot;
+        if (sender != null) {
+            agenda.after(0, () -> sender.receive(peer, message));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package gavel.rehearsal.sim.world;
+
+import static gavel.rehearsal.sim.world.Agenda.MS;
+
+/**
+ * The steady misbehaviour of the network, the disks and the workers. The three times are the usual ones.
+ *
+ * @param loss the chance that a message is lost
+ * @param repeat the chance that it arrives twice
+ * @param straggle the chance that a message, sync or job takes far longer than usual
+ */
+public record Weather(double loss, double repeat, double straggle, long messageNs, long syncNs, long jobNs) {
+    public static Weather draw(Dice dice) {
+        return new Weather(
+                dice.chance(0.4) ? 0 : dice.nextDouble() * dice.nextDouble() * 0.2,
+                dice.chance(0.4) ? 0 : dice.nextDouble() * 0.1,
+                dice.chance(0.4) ? 0 : dice.nextDouble() * 0.03,
+                dice.spanNs(0.5, 40),
+                dice.spanNs(0.5, 60),
+                dice.spanNs(0.1, 20));
+    }
+
+    /** As slow as before, but nothing is lost or far overdue. */
+    public Weather calmed() {
+        return new Weather(0, repeat, 0, messageNs, syncNs, jobNs);
+    }
+
+    /** How long something takes this time. */
+    public long vary(long usualNs, Dice dice) {
+        return usualNs / 4 + dice.nextLong(usualNs * 3 / 2) + (dice.chance(straggle) ? dice.spanNs(20, 3000) : 0);
+    }
+
+    @Override
+    public String toString() {
+        return "%.0f%% lost, %.0f%% repeated, %.1f%% straggling; a message takes %d ms, a sync %d ms, a job %d ms"
+                .formatted(100 * loss, 100 * repeat, 100 * straggle, messageNs / MS, syncNs / MS, jobNs / MS);
+    }
+}
