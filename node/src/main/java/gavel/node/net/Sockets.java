@@ -18,6 +18,8 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -57,6 +59,9 @@ final class Sockets implements AutoCloseable {
     private final SslContext clientTls;
     /** Accepted connections that have not yet shown a key, oldest first. */
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+
+    /** Closed by hand: an event loop that shuts down while busy can leave its channels open, and the port taken. */
+    private final ChannelGroup channels = new DefaultChannelGroup(thread.next(), true);
 
     private volatile boolean closed;
 
@@ -103,6 +108,7 @@ final class Sockets implements AutoCloseable {
             throw new IOException(
                     "cannot listen for peers on %s:%d: %s".formatted(site.listenHost(), port, describe(bound.cause())));
         }
+        channels.add(bound.channel());
     }
 
     void dial(Link link) {
@@ -147,6 +153,7 @@ final class Sockets implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        channels.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
         thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 
@@ -163,6 +170,7 @@ final class Sockets implements AutoCloseable {
                 .connect(address)
                 .addListener((ChannelFuture connect) -> {
                     if (connect.isSuccess()) {
+                        channels.add(connect.channel());
                         greet(connect.channel(), link);
                     } else {
                         link.dialFailed(describe(connect.cause()));
@@ -174,6 +182,7 @@ final class Sockets implements AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                channels.add(channel);
                 strangers.add(channel);
                 var _ = channel.closeFuture().addListener(_ -> strangers.remove(channel));
                 if (strangers.size() > MAX_STRANGERS) {
