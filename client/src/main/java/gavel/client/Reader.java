@@ -13,6 +13,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
+import gavel.protocol.opening.LotShares;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.ProvedLot;
@@ -125,6 +126,23 @@ public final class Reader {
     public CompletableFuture<Void> rows(CertifiedResult result, int shard, Consumer<List<RevealedRow>> sink) {
         List<LotResult> lots = result.result().lots();
         return new Revealed(client, result.result().summary()).rows(shard, 0, lots.size() - 1, lots::get, sink);
+    }
+
+    /**
+     * One validator's verified shares of one page of a lot's revealed set in one shard. {@link LotShares#open} opens a
+     * quorum's.
+     */
+    public CompletableFuture<LotShares> shares(int validator, int shard, Digest auction, int lot, int page) {
+        return client.call(validator, shard, Call.get(Urls.shares(auction, lot) + "?page=" + page))
+                .thenApplyAsync(reply -> {
+                    LotShares shares = reply.as(LotShares.class);
+                    LotShares.Sealed sealed = shares.sealed();
+                    boolean asked = shares.validator() == validator
+                            && sealed.shard() == shard
+                            && sealed.auction().equals(auction)
+                            && sealed.lot() == lot;
+                    return verified(shares, asked && shares.verify(cluster));
+                });
     }
 
     /** The final word on each slot, Revealed or Excluded, given a verified result's summary. */

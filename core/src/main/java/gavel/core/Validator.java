@@ -12,6 +12,7 @@ import gavel.core.message.RecoveryMessage;
 import gavel.core.message.ResultMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
+import gavel.core.opening.Shares;
 import gavel.core.recovery.Memory;
 import gavel.core.recovery.Recovery;
 import gavel.core.tally.ResultCopier;
@@ -44,6 +45,7 @@ public final class Validator {
 
     private final Self self;
     private final Results results;
+    private final Shares shares;
     private final ResultCopier copier;
     private final ControlLog log;
     private final Recovery recovery;
@@ -60,6 +62,7 @@ public final class Validator {
     public Validator(Cluster cluster, Peer peer, SigningKey identity, KeyShare share, Host host) {
         this.self = new Self(cluster, peer, identity, host);
         this.results = new Results(self);
+        this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
         this.log = new ControlLog(self, this::followLedger);
         this.recovery = new Recovery(self, this::memoryFor, this::onHeard);
@@ -89,6 +92,10 @@ public final class Validator {
 
     public Results results() {
         return results;
+    }
+
+    public Shares shares() {
+        return shares;
     }
 
     /** Whether this process started on an empty disk and has yet to fetch all that it may have held. */

@@ -49,6 +49,9 @@ public final class Opening {
         this.self = self;
         this.auction = auction;
         this.onChange = onChange;
+        if (self.shard() == 0) {
+            Tables.putReserves(self.store(), auction.id(), auction.reserves());
+        }
         Turns turns = new Turns(self, auction);
         Jobs jobs = new Jobs(self.host(), () -> turns.hurried() ? Priority.NORMAL : Priority.BACKGROUND);
         Chunks chunks = new Chunks(self, auction, lanes, jobs, turns);

@@ -2,16 +2,20 @@ package gavel.core.opening;
 
 import gavel.core.Store;
 import gavel.core.Table;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.wire.Digest;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What an opening stores. */
 public final class Tables {
     /** Says that the whole cut was opened here. */
     public record Finished(long closeNs) {}
+
+    public record Reserves(List<Ciphertext> sealed) {}
 
     /** By auction and chunk. Each was verified before it was stored. */
     static final Table<Combination> COMBINATIONS = new Table<>("opening.combination", Combination.class);
@@ -19,14 +23,30 @@ public final class Tables {
     /** By auction. */
     static final Table<Finished> FINISHED = new Table<>("opening.finished", Finished.class);
 
+    /** By auction and run. Only shard 0 has them. */
+    private static final Table<Reserves> RESERVES = new Table<>("opening.reserves", Reserves.class);
+
+    private static final int RESERVES_IN_RUN = 256;
+
     private Tables() {}
 
-    /** The proof of every chunk, or of none if the auction was not opened in full here. */
-    static List<OpenedChunk> evidence(Store store, Digest auction) {
-        List<OpenedChunk> chunks = new ArrayList<>();
-        if (FINISHED.get(store, auction).isPresent()) {
-            COMBINATIONS.scan(store, combination -> chunks.add(new OpenedChunk(combination)), auction);
+    /** The ledger forgets an auction's sealed reserves when it settles, and readers may still want their shares. */
+    static void putReserves(Store store, Digest auction, List<Ciphertext> all) {
+        for (int first = 0; first < all.size(); first += RESERVES_IN_RUN) {
+            Reserves run = new Reserves(all.subList(first, Math.min(first + RESERVES_IN_RUN, all.size())));
+            RESERVES.put(store, run, auction, first / RESERVES_IN_RUN);
         }
-        return chunks;
+    }
+
+    static Optional<Ciphertext> reserve(Store store, Digest auction, int lot) {
+        return RESERVES.get(store, auction, lot / RESERVES_IN_RUN)
+                .map(run -> run.sealed().get(lot % RESERVES_IN_RUN));
+    }
+
+    /** Nothing unless the auction was opened in full here. */
+    static Optional<OpenedChunk> evidence(Store store, Digest auction, ChunkId chunk) {
+        return FINISHED.get(store, auction)
+                .flatMap(_ -> COMBINATIONS.get(store, auction, chunk))
+                .map(OpenedChunk::new);
     }
 }

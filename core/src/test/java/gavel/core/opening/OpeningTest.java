@@ -176,8 +176,7 @@ class OpeningTest {
     void anAuditorOpensTheCutFromStoredEvidenceAndFromNothingElse() {
         all.close();
         all.assertOpensWithin(ofSeconds(1));
-        List<OpenedChunk> evidence =
-                new ArrayList<>(Tables.evidence(all.member(5).self.store(), DAY.id));
+        List<OpenedChunk> evidence = all.evidence(5);
         DAY.assertRight(audit(evidence));
 
         Combination first = evidence.getFirst().combination();

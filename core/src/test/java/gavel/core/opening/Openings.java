@@ -17,6 +17,7 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.opening.OpenedChunk;
 import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Every validator's {@link Opening} of a {@link Day}, on a network that reorders, under a log that never fails. */
@@ -49,7 +51,10 @@ final class Openings {
             host = new TestHost(agenda, random, disk, (to, message) -> send(number, to.validator(), message));
             self = new Self(day.cluster, new Peer(number, 0), day.identities.get(number - 1), host);
             self.activate();
-            living().forEach(other -> TestHost.heartbeat(self, other.number));
+            living().forEach(other -> {
+                TestHost.heartbeat(self, other.number);
+                TestHost.heartbeat(other.self, number);
+            });
             opening =
                     new Opening(self, day.share(number), auction, lanes, command -> submit(number, command), () -> {});
             host.after(Duration.ZERO, opening::advance);
@@ -175,6 +180,15 @@ final class Openings {
     void assertSealedAfter(Duration time) {
         agenda.runFor(time);
         assertThat(members.values()).allMatch(member -> member.opening.opened().isEmpty());
+    }
+
+    /** What a validator would give an auditor. */
+    List<OpenedChunk> evidence(int validator) {
+        return sent(OpeningMessage.Proved.class).stream()
+                .map(sent -> ((OpeningMessage.Proved) sent.message()).chunk())
+                .distinct()
+                .flatMap(chunk -> Tables.evidence(member(validator).self.store(), day.id, chunk).stream())
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     List<Sent> sent(Class<? extends OpeningMessage> kind) {

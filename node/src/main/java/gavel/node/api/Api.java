@@ -34,6 +34,7 @@ public final class Api implements AutoCloseable {
                 post(AUCTION + "/receipts", bids::receipts),
                 post(AUCTION + "/fates", bids::fates),
                 get(AUCTION + "/lots/:lot", results::lot),
+                get(AUCTION + "/lots/:lot/shares", results::shares),
                 get(AUCTION + "/result", results::result),
                 get(AUCTION + "/rows", results::rows),
                 get(AUCTION + "/listing", auctions::listing),

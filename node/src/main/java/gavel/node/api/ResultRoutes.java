@@ -58,6 +58,23 @@ final class ResultRoutes {
                 }));
     }
 
+    void shares(Request request) {
+        int lot = request.position("lot");
+        int page = request.position("page");
+        await(
+                request,
+                published -> backend.slowly(
+                        request,
+                        () -> backend.validator()
+                                .shares()
+                                .lot(published.result().auction(), checked(lot, published), page)
+                                .ifPresentOrElse(
+                                        request::reply,
+                                        () -> request.fail(new Problem(
+                                                Problem.Kind.NOT_FOUND,
+                                                "this process has no shares of page " + page + " of lot " + lot)))));
+    }
+
     private static Replies.Pages run(List<ProvedPage> pages, int lastLot) {
         if (pages.isEmpty()) {
             throw new Problem(Problem.Kind.NOT_FOUND, "these lots have no such page");
