@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.cli.audit.AuditCommand;
 import gavel.cli.rehearsal.ClusterCommand;
 import gavel.cli.rehearsal.DemoCommand;
 import gavel.cli.rehearsal.RehearseCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             RehearseCommand.class,
             ValidatorCommand.class,
             SimulateCommand.class,
+            AuditCommand.class,
         })
 public final class Gavel {
     @Option(

@@ -54,6 +54,11 @@ public final class Client implements AutoCloseable {
         return new Reader(this);
     }
 
+    /** What an auditor reads. */
+    public Archive archive() {
+        return new Archive(this);
+    }
+
     /** The exchange's orders, signed with its key. */
     public Exchange exchange(SigningKey key) {
         return new Exchange(this, key);

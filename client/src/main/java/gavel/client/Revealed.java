@@ -44,12 +44,21 @@ record Revealed(Client client, Summary trusted) {
     /** Gives {@code sink} one shard's rows of these lots, a reply at a time. */
     CompletableFuture<Void> rows(
             int shard, int firstLot, int lastLot, IntFunction<LotResult> results, Consumer<List<RevealedRow>> sink) {
+        return pages(
+                shard,
+                firstLot,
+                lastLot,
+                pages -> sink.accept(pages.stream()
+                        .flatMap(page -> page.rows(results.apply(page.page().lot())).stream())
+                        .toList()));
+    }
+
+    /** The same rows as verified pages. */
+    CompletableFuture<Void> pages(int shard, int firstLot, int lastLot, Consumer<List<ProvedPage>> sink) {
         return Paging.each(
                 new Replies.Place(firstLot, 0),
                 from -> pages(shard, from, lastLot),
-                reply -> sink.accept(reply.pages().stream()
-                        .flatMap(page -> page.rows(results.apply(page.page().lot())).stream())
-                        .toList()),
+                reply -> sink.accept(reply.pages()),
                 Replies.Pages::next);
     }
 

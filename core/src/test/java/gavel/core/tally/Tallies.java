@@ -48,14 +48,14 @@ final class Tallies {
     record Bid(Digest slot, int shard, int lot, long cents) {}
 
     /** One boot of one process. */
-    final class Process {
+    final class Member {
         final ManualHost host;
         final Results results;
         final ResultCopier copier;
         final Tallying tallying;
         boolean opened = true;
 
-        Process(Peer peer, ManualHost host) {
+        Member(Peer peer, ManualHost host) {
             this.host = host;
             Self self = new Self(cluster, peer, keys.identity(peer.validator()), host);
             self.activate();
@@ -106,7 +106,7 @@ final class Tallies {
     final Auction auction;
     final List<Bid> bids = new ArrayList<>();
     final List<Command> submitted = new ArrayList<>();
-    final Map<Peer, Process> running = new LinkedHashMap<>();
+    final Map<Peer, Member> running = new LinkedHashMap<>();
     double loss;
 
     /** What a sender's message becomes on the way. */
@@ -148,12 +148,12 @@ final class Tallies {
         }
     }
 
-    Process at(int validator, int shard) {
+    Member at(int validator, int shard) {
         return running.get(new Peer(validator, shard));
     }
 
     void start(Peer peer, ManualHost host) {
-        running.put(peer, new Process(peer, host));
+        running.put(peer, new Member(peer, host));
     }
 
     void cutAllPower() {
@@ -183,7 +183,7 @@ final class Tallies {
         assertThat(from.shard() == to.shard() || from.validator() == to.validator())
                 .as("stays in a shard or an organisation")
                 .isTrue();
-        Process process = running.get(to);
+        Member process = running.get(to);
         if (process != null && random.nextDouble() >= loss) {
             switch (Wire.decode(Message.class, Wire.encode(Message.class, forge.apply(from, sent)))) {
                 case TallyMessage message -> process.tallying.onMessage(from, message);

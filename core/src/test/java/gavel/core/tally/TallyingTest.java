@@ -54,7 +54,7 @@ class TallyingTest {
         day.at(1, 1).opened = false;
         day.at(2, 1).opened = false;
         day.runMs(3_000);
-        for (Tallies.Process process : day.running.values()) {
+        for (Tallies.Member process : day.running.values()) {
             assertThat(process.results.published(day.auction.id())).isEmpty();
             assertThat(process.results.pages(day.auction.id(), 0, 0, 0, 1)).isEmpty();
         }

@@ -65,10 +65,7 @@ final class AccountRoutes {
     /** A page is a run of account numbers, of which this shard gives its own. */
     void accounts(Request request) {
         int from = request.position("from");
-        withPass(request, key -> {
-            if (!isExchange(key)) {
-                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may list the accounts");
-            }
+        asExchange(request, "list the accounts", () -> {
             int count = backend.ledger().accountCount();
             int end = Math.min(count, from + Limits.ACCOUNTS_PER_PAGE);
             List<Balance> balances = new ArrayList<>();
@@ -78,6 +75,16 @@ final class AccountRoutes {
                 }
             }
             request.reply(new Replies.Balances(balances, Optional.of(end).filter(next -> next < count)));
+        });
+    }
+
+    /** Runs {@code step} on the core's thread, if the request has the exchange's pass. */
+    void asExchange(Request request, String action, Runnable step) {
+        withPass(request, key -> {
+            if (!isExchange(key)) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may " + action);
+            }
+            step.run();
         });
     }
 

@@ -28,6 +28,7 @@ public final class Api implements AutoCloseable {
         AuctionRoutes auctions = new AuctionRoutes(backend);
         ResultRoutes results = new ResultRoutes(backend, auctions);
         AccountRoutes accounts = new AccountRoutes(backend);
+        AuditRoutes audit = new AuditRoutes(backend, auctions, accounts);
         // A router tries routes in order, so the hot one is first.
         this.routes = List.of(
                 post(AUCTION + "/entries", bids::submit),
@@ -37,6 +38,12 @@ public final class Api implements AutoCloseable {
                 get(AUCTION + "/lots/:lot/shares", results::shares),
                 get(AUCTION + "/result", results::result),
                 get(AUCTION + "/rows", results::rows),
+                get(AUCTION + "/end", audit::end),
+                get(AUCTION + "/batches", audit::batches),
+                get(AUCTION + "/chunks/:chunk", audit::opening),
+                get(Urls.BLOCKS, audit::blocks),
+                get(Urls.checkpoint(":height"), audit::checkpoint),
+                get(Urls.snapshotPage(":height", ":page"), audit::snapshotPage),
                 get(AUCTION + "/listing", auctions::listing),
                 get(AUCTION, auctions::auction),
                 get(Urls.AUCTIONS, auctions::auctions),

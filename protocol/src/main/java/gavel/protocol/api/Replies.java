@@ -1,5 +1,7 @@
 package gavel.protocol.api;
 
+import gavel.protocol.lane.Batch;
+import gavel.protocol.log.Block;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.SlotFate;
@@ -29,4 +31,12 @@ public final class Replies {
 
     /** One for each slot, in the order asked. */
     public record Fates(List<SlotFate> fates) {}
+
+    /** A run of the log, lowest first. It may stop short of the height asked for. */
+    public record Blocks(List<Block> blocks) {}
+
+    /** A run of one lane, highest first. Each batch names the one below it. */
+    public record Batches(List<Batch> batches) {}
+
+    public record SnapshotPage(byte[] bytes) {}
 }

@@ -1,5 +1,7 @@
 package gavel.protocol.api;
 
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
 
 /** Where things are in version 1 of the API. The OpenAPI file describes each. */
@@ -11,6 +13,7 @@ public final class Urls {
     public static final String AUCTIONS = "/v1/auctions";
     public static final String ACCOUNTS = "/v1/accounts";
     public static final String ORDERS = "/v1/orders";
+    public static final String BLOCKS = "/v1/log/blocks";
 
     private Urls() {}
 
@@ -53,5 +56,26 @@ public final class Urls {
 
     public static String account(String name) {
         return ACCOUNTS + "/" + name;
+    }
+
+    public static String end(Digest auction) {
+        return auction(auction) + "/end";
+    }
+
+    public static String batches(Digest auction, LaneId lane) {
+        return auction(auction) + "/batches?lane=" + lane;
+    }
+
+    public static String opening(Digest auction, ChunkId chunk) {
+        return auction(auction) + "/chunks/" + chunk.index()
+                + chunk.lane().map(lane -> "?lane=" + lane).orElse("");
+    }
+
+    public static String checkpoint(Object height) {
+        return "/v1/log/checkpoints/" + height;
+    }
+
+    public static String snapshotPage(Object height, Object page) {
+        return checkpoint(height) + "/pages/" + page;
     }
 }

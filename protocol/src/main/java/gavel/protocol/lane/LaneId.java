@@ -8,6 +8,15 @@ public record LaneId(int owner, int boot) implements Comparable<LaneId> {
         }
     }
 
+    /** Reads what {@link #toString} writes. */
+    public static LaneId parse(String text) {
+        if (!text.matches("[0-9]{1,9}\\.[0-9]{1,9}")) {
+            throw new IllegalArgumentException("a lane is written as owner.boot, such as 3.1");
+        }
+        int dot = text.indexOf('.');
+        return new LaneId(Integer.parseInt(text, 0, dot, 10), Integer.parseInt(text.substring(dot + 1)));
+    }
+
     @Override
     public int compareTo(LaneId other) {
         return owner != other.owner ? Integer.compare(owner, other.owner) : Integer.compare(boot, other.boot);

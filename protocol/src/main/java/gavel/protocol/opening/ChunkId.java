@@ -1,7 +1,9 @@
 package gavel.protocol.opening;
 
 import gavel.protocol.lane.LaneId;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,6 +28,15 @@ public record ChunkId(Optional<LaneId> lane, int index) implements Comparable<Ch
 
     public static ChunkId first(Optional<LaneId> lane) {
         return new ChunkId(lane, 0);
+    }
+
+    /** The chunks of a lane, or of the reserves, that has so many positions. */
+    public static List<ChunkId> covering(Optional<LaneId> lane, int length) {
+        List<ChunkId> ids = new ArrayList<>();
+        for (ChunkId id = first(lane); id.start() < length; id = id.next()) {
+            ids.add(id);
+        }
+        return ids;
     }
 
     public ChunkId next() {

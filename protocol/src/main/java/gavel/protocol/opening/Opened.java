@@ -58,8 +58,8 @@ public final class Opened {
             List<OpenedChunk> evidence) {
         Map<ChunkId, OpenedChunk> byId =
                 evidence.stream().collect(Collectors.toMap(OpenedChunk::id, Function.identity(), (first, _) -> first));
-        List<ChunkId> ids = chunks(Optional.empty(), reserves.size());
-        lanes.forEach((lane, batches) -> ids.addAll(chunks(Optional.of(lane), length(batches))));
+        List<ChunkId> ids = ChunkId.covering(Optional.empty(), reserves.size());
+        lanes.forEach((lane, batches) -> ids.addAll(ChunkId.covering(Optional.of(lane), length(batches))));
         ids.sort(Comparator.naturalOrder());
         List<Optional<long[]>> amounts = ids.parallelStream()
                 .map(id -> Optional.ofNullable(byId.get(id))
@@ -92,14 +92,6 @@ public final class Opened {
     /** By lot. Only shard 0 has them. */
     public long[] reserves() {
         return reserves;
-    }
-
-    private static List<ChunkId> chunks(Optional<LaneId> lane, int length) {
-        List<ChunkId> ids = new ArrayList<>();
-        for (ChunkId id = ChunkId.first(lane); id.start() < length; id = id.next()) {
-            ids.add(id);
-        }
-        return ids;
     }
 
     private static long[] join(List<long[]> parts) {

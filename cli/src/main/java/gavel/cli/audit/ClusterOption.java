@@ -1,0 +1,19 @@
+package gavel.cli.audit;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.file.ClusterFile;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+final class ClusterOption {
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = "${env:GAVEL_CLUSTER:-cluster.json}",
+            description = "The cluster file.")
+    private Path file;
+
+    Cluster read() {
+        return ClusterFile.read(file);
+    }
+}

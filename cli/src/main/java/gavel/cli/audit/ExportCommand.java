@@ -1,0 +1,90 @@
+package gavel.cli.audit;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.client.Client;
+import gavel.client.Network;
+import gavel.client.audit.Export;
+import gavel.client.audit.Exporter;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Pass;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        description = {
+            "Copy a settled auction from the cluster into a folder, verifying each piece.",
+            "The export holds every account's balance, so it needs the exchange's key or a pass from it."
+        },
+        footer = "  gavel audit export monday --pass auditor.pass --out monday-export")
+final class ExportCommand extends Action {
+    @Parameters(paramLabel = "AUCTION", description = "Its name or id.")
+    private String auction;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new or empty folder.")
+    private Path out;
+
+    @ArgGroup(multiplicity = "1")
+    private Permission permission;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    static final class Permission {
+        @Option(names = "--key", paramLabel = "FILE", description = "The exchange's key file.")
+        private @Nullable Path key;
+
+        @Option(
+                names = "--pass",
+                paramLabel = "FILE",
+                description = "What 'gavel audit pass' wrote, in the last 5 minutes.")
+        private @Nullable Path pass;
+
+        Pass pass(Cluster cluster) {
+            return key != null ? PassCommand.sign(cluster, key) : PassCommand.FORMAT.read(Objects.requireNonNull(pass));
+        }
+    }
+
+    @Override
+    protected Exit run() throws IOException {
+        requireEmpty(out);
+        Cluster trusted = cluster.read();
+        Pass pass = permission.pass(trusted);
+        Export.Manifest manifest;
+        try (Network network = new Network(trusted);
+                Bars bars = new Bars(this::progress)) {
+            Client client = network.client();
+            AuctionInfo info = client.reader().auction(auction).join();
+            if (!info.hasEnded()) {
+                throw new Failure(Exit.UNAVAILABLE, info.name() + " is not settled yet");
+            }
+            manifest = Exporter.export(client, info.id(), pass, new Export(out), bars);
+        }
+        print(
+                manifest,
+                text -> text.printf("Exported %s to %s. Check it with: gavel audit %s%n", manifest.name(), out, out));
+        return Exit.OK;
+    }
+
+    private static void requireEmpty(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.of(folder)) {
+                if (files.findAny().isPresent()) {
+                    throw new Failure(Exit.BAD_INPUT, folder + " exists and is not an empty folder");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package gavel.cli.audit;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Pass;
+import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.KeyFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "pass",
+        description = {
+            "For the exchange: let an auditor start an export, without handing over the key.",
+            "For 5 minutes the pass lets its holder read the log and the balances. It can change nothing."
+        },
+        footer = "  gavel audit pass --key exchange.key --out auditor.pass")
+final class PassCommand extends Action {
+    static final FileFormat<Pass> FORMAT = new FileFormat<>("pass", 1, Pass.class, true);
+
+    @Option(names = "--key", required = true, paramLabel = "FILE", description = "The exchange's key file.")
+    private Path key;
+
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "A new file.")
+    private Path out;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    static Pass sign(Cluster cluster, Path keyFile) {
+        SigningKey exchange = KeyFile.read(keyFile);
+        if (!exchange.verifyingKey().equals(cluster.roster().exchange())) {
+            throw new Failure(Exit.BAD_INPUT, keyFile + " is not the key of this cluster's exchange");
+        }
+        return Pass.sign(cluster, exchange, Times.nowNs());
+    }
+
+    @Override
+    protected Exit run() {
+        Pass pass = sign(cluster.read(), key);
+        FORMAT.write(out, pass);
+        String until = Instant.ofEpochSecond(
+                        Duration.ofNanos(pass.timeNs()).plus(Pass.LIFE).toSeconds())
+                .toString();
+        print(Map.of("until", until), text -> text.printf("Wrote %s. It works until %s.%n", out, until));
+        return Exit.OK;
+    }
+}

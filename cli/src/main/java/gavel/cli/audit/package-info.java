@@ -1,0 +1,2 @@
+/** The auditor's commands. */
+package gavel.cli.audit;

@@ -1,0 +1,115 @@
+package gavel.client;
+
+import gavel.client.net.Call;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Pass;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.log.Block;
+import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.Summary;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Reads what an audit needs of a settled auction. Every piece is checked as it arrives, and asked of another validator
+ * if it fails, so no one validator can spoil an export.
+ */
+public final class Archive {
+    private final Client client;
+    private final Cluster cluster;
+
+    Archive(Client client) {
+        this.client = client;
+        this.cluster = client.cluster();
+    }
+
+    /** Where in the log the auction ended, by the word of 2q - n validators. */
+    public CompletableFuture<Ended> ended(Digest auction) {
+        return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class)).agreed();
+    }
+
+    public CompletableFuture<CertifiedCheckpoint> checkpoint(long height) {
+        return fetch(
+                0,
+                Call.get(Urls.checkpoint(height)),
+                CertifiedCheckpoint.class,
+                found -> found.checkpoint().height() == height && found.verify(cluster));
+    }
+
+    /** One page of a verified checkpoint's snapshot. {@code pass} is the exchange's. */
+    public CompletableFuture<byte[]> page(Checkpoint checkpoint, int page, Pass pass) {
+        Call call = Call.get(Urls.snapshotPage(checkpoint.height(), page)).authorized(pass.header());
+        return Futures.map(
+                fetch(0, call, Replies.SnapshotPage.class, found -> checkpoint.hasPage(page, found.bytes())),
+                Replies.SnapshotPage::bytes);
+    }
+
+    /** One or more blocks from a height on. {@code pass} is the exchange's. */
+    public CompletableFuture<List<Block>> blocks(long from, long to, Pass pass) {
+        Call call = Call.get(Urls.BLOCKS + "?from=" + from + "&to=" + to).authorized(pass.header());
+        return Futures.map(
+                fetch(0, call, Replies.Blocks.class, run -> follow(run.blocks(), from, to)), Replies.Blocks::blocks);
+    }
+
+    /** The batch with this number and header digest, and some of those below it, highest first. */
+    public CompletableFuture<List<Batch>> batches(Batch.Place lane, int number, Digest digest) {
+        Call call = Call.get(Urls.batches(lane.auction(), lane.lane()) + "&number=" + number + "&digest=" + digest);
+        return Futures.map(
+                fetch(lane.shard(), call, Replies.Batches.class, run -> descend(run.batches(), digest)),
+                Replies.Batches::batches);
+    }
+
+    /** The opening of a chunk whose ciphertexts the caller has. */
+    public CompletableFuture<OpenedChunk> opening(int shard, ChunkId id, Chunk chunk) {
+        return fetch(
+                shard,
+                Call.get(Urls.opening(chunk.auction(), id)),
+                OpenedChunk.class,
+                found -> found.id().equals(id) && found.amounts(chunk).isPresent());
+    }
+
+    /** Gives {@code sink} all of one shard's pages in order, a run at a time. */
+    public CompletableFuture<Void> pages(Summary trusted, int shard, int lots, Consumer<List<ProvedPage>> sink) {
+        return new Revealed(client, trusted).pages(shard, 0, lots - 1, sink);
+    }
+
+    private boolean follow(List<Block> blocks, long from, long to) {
+        return !blocks.isEmpty()
+                && blocks.getLast().height() <= to
+                && IntStream.range(0, blocks.size())
+                        .allMatch(i -> blocks.get(i).height() == from + i
+                                && blocks.get(i).verify(cluster));
+    }
+
+    private boolean descend(List<Batch> batches, Digest highest) {
+        Optional<Digest> due = Optional.of(highest);
+        for (Batch batch : batches) {
+            if (!due.equals(Optional.of(batch.header().digest())) || !batch.matchesHeader(cluster)) {
+                return false;
+            }
+            due = batch.previous().map(below -> below.header().digest());
+        }
+        return !batches.isEmpty();
+    }
+
+    private <T> CompletableFuture<T> fetch(int shard, Call call, Class<T> type, Predicate<T> sound) {
+        return new Inquiry<>(client, shard, call, reply -> {
+                    T answer = reply.as(type);
+                    return Reader.verified(answer, sound.test(answer));
+                })
+                .proven();
+    }
+}

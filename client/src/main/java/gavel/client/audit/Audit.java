@@ -1,0 +1,111 @@
+package gavel.client.audit;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.Money;
+import gavel.protocol.opening.Opened;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.Status;
+import gavel.protocol.tally.Tally;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * What an audit of one export found. It needs no network and trusts only the cluster file.
+ *
+ * @param totals empty if a finding left the auction impossible to work out
+ */
+public record Audit(Digest auction, String name, boolean passed, Optional<Totals> totals, List<Finding> findings) {
+    /**
+     * What was checked.
+     *
+     * @param entries spare copies included
+     * @param rows how many slots have each status
+     */
+    public record Totals(long batches, long entries, Map<String, Long> rows, int lots, long sold, Books money) {}
+
+    /** Audits on all processors. Throws IllegalArgumentException if the folder is not an export from this cluster. */
+    public static Audit of(Cluster cluster, Export export, Progress progress) {
+        Export.Manifest manifest = export.manifest(cluster);
+        Findings findings = new Findings();
+        progress.begin("log", 1);
+        Optional<Settled> settled = findings.attempt(() -> Settled.read(cluster, export, manifest.auction()));
+        progress.step(1);
+        Optional<Totals> totals = settled.flatMap(day -> audit(day, export, findings, progress));
+        List<Finding> found = findings.sorted();
+        String name = settled.map(day -> day.auction().listing().name()).orElse(manifest.name());
+        return new Audit(manifest.auction(), name, found.isEmpty() && totals.isPresent(), totals, found);
+    }
+
+    private static Optional<Totals> audit(Settled day, Export export, Findings findings, Progress progress) {
+        List<Tally> tallies = new ArrayList<>();
+        Books.Keeper books = new Books.Keeper();
+        Map<Status, Long> statuses = new EnumMap<>(Status.class);
+        long batches = 0;
+        long entries = 0;
+        for (int shard = 0; shard < day.cluster().shards(); shard++) {
+            Optional<ShardAudit.Outcome> outcome = new ShardAudit(day, export, shard, findings, progress).run();
+            if (outcome.isPresent()) {
+                tallies.add(outcome.get().tally());
+                batches += outcome.get().batches();
+                entries += outcome.get().entries();
+                outcome.get().rows().rows().forEach(row -> {
+                    books.add(row);
+                    statuses.merge(row.status(), 1L, Long::sum);
+                });
+            }
+        }
+        Optional<long[]> reserves = findings.attempt(() -> reserves(day, export));
+        if (reserves.isEmpty() || tallies.size() < day.cluster().shards()) {
+            return Optional.empty();
+        }
+        List<LotResult> lots =
+                Result.merge(day.auction().listing(), reserves.get(), tallies).lots();
+        IntStream.range(0, lots.size())
+                .forEach(lot -> compare(day.result().lots().get(lot), lots.get(lot), findings));
+        Map<String, Long> rows = new LinkedHashMap<>();
+        statuses.forEach((status, count) -> rows.put(status.toString(), count));
+        long sold = lots.stream().filter(lot -> lot.winner().isPresent()).count();
+        return Optional.of(new Totals(batches, entries, rows, lots.size(), sold, books.close(day, export, findings)));
+    }
+
+    private static long[] reserves(Settled day, Export export) {
+        return Fault.ifRefused(
+                        Finding.Kind.SHARES,
+                        Export.RESERVES.name(),
+                        () -> Opened.verify(
+                                day.cluster(),
+                                day.id(),
+                                Map.of(),
+                                day.auction().reserves(),
+                                export.read(Export.RESERVES)))
+                .reserves();
+    }
+
+    private static void compare(LotResult signed, LotResult right, Findings findings) {
+        if (!signed.equals(right)) {
+            findings.add(new Finding(
+                    Finding.Kind.WINNER,
+                    right.winner().or(signed::winner).map(Offer::slot),
+                    RowList.printable("(" + right.lot() + ") the validators signed " + describe(signed)
+                            + ", and the bids give " + describe(right))));
+        }
+    }
+
+    private static String describe(LotResult lot) {
+        return "%s with reserve %s and %d rows"
+                .formatted(
+                        lot.winner()
+                                .map(won -> "a sale to " + won.account() + " at " + won.amount())
+                                .orElse("no sale"),
+                        lot.reserve().map(Money::toString).orElse("unopenable"),
+                        lot.rows());
+    }
+}

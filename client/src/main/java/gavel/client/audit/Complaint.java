@@ -1,0 +1,113 @@
+package gavel.client.audit;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.quorum.Checks;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Status;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The answer to "my bid was lost". A receipt names a place in a lane, so it needs neither the bid nor the trader's word.
+ *
+ * @param row the slot's row, if it was counted
+ */
+public record Complaint(Verdict verdict, Digest slot, String reason, Optional<RevealedRow> row) {
+    public enum Verdict {
+        /** The receipt is real, and its bid is in the revealed set at that rank or an earlier one. */
+        COUNTED,
+        /** The receipt is real, and the validators did not honour it. */
+        LOST,
+        /** The validators never issued this receipt for this slot. */
+        FALSE_RECEIPT,
+        /** The export is damaged where the answer would be. */
+        UNDECIDED
+    }
+
+    /** Throws IllegalArgumentException if the export is not of the receipt's auction. */
+    public static Complaint settle(Cluster cluster, Export export, ReceiptFile claim) {
+        Export.Manifest manifest = export.manifest(cluster);
+        CertifiedHeader next = claim.receipt().next();
+        if (!next.header().auction().equals(manifest.auction())) {
+            throw new IllegalArgumentException("the receipt is for auction %s, and the export is of %s (%s)"
+                    .formatted(next.header().auction(), manifest.auction(), manifest.name()));
+        }
+        if (!next.check(new Checks(cluster)).getAsBoolean() || next.header().number() == 1) {
+            return of(Verdict.FALSE_RECEIPT, claim, "no quorum of this cluster signed it");
+        }
+        try {
+            return trace(Settled.read(cluster, export, manifest.auction()), export, claim);
+        } catch (Fault fault) {
+            return of(Verdict.UNDECIDED, claim, fault.finding().detail());
+        }
+    }
+
+    private static Complaint trace(Settled day, Export export, ReceiptFile claim) {
+        Receipt receipt = claim.receipt();
+        Rank rank = receipt.rank();
+        Optional<Lane> lane = day.auction()
+                .cut(rank.shard())
+                .flatMap(cut -> cut.tip(rank.lane()))
+                .filter(tip -> tip.number() >= rank.batch())
+                .map(tip -> Lane.read(day, export, rank.shard(), tip))
+                .filter(found -> found.header(rank.batch())
+                        .root()
+                        .equals(receipt.next().header().previous().root()));
+        if (lane.isEmpty()) {
+            return of(
+                    Verdict.LOST,
+                    claim,
+                    "a quorum acknowledged batch %d of lane %s in shard %d, and the cut leaves it out"
+                            .formatted(rank.batch(), rank.lane(), rank.shard()));
+        }
+        String file = Export.entries(rank.shard(), rank.lane());
+        StampedBatch batch = lane.get()
+                .stamped(export.read(file), rank.batch())
+                .orElseThrow(() -> new Fault(Finding.Kind.FILE, file + " is not what the validators certified"));
+        CheckedBatch checked = CheckedBatch.check(List.of(batch)).getFirst();
+        if (rank.index() >= batch.entries().count()
+                || !receipt.names(day.id(), rank.shard(), batch.entries().leaf(rank.index()))
+                || !checked.slot(rank.index()).equals(claim.slot())) {
+            return of(
+                    Verdict.FALSE_RECEIPT,
+                    claim,
+                    "the certificate is real, but the receipt does not lead to this slot");
+        }
+        RowList rows = new RowList(day.result(), export.read(Export.rows(rank.shard())));
+        Fault.unless(
+                rows.isSigned(day.summary(), rank.shard()),
+                Finding.Kind.FILE,
+                Export.rows(rank.shard()).name() + " is not the list that the validators signed");
+        boolean wellSigned = checked.wellSigned().get(rank.index())
+                && day.admits(batch.entries().key(rank.index()), rank.shard());
+        return rows.rows()
+                .filter(row -> row.slot().equals(claim.slot()))
+                .findFirst()
+                .map(row -> judge(claim, row, wellSigned))
+                .orElseGet(() -> of(Verdict.LOST, claim, "it is in the cut, and the signed rows leave it out"));
+    }
+
+    /** A badly signed copy gives its slot no rank: the slot counts at a well-signed copy, even a later one. */
+    private static Complaint judge(ReceiptFile claim, RevealedRow row, boolean wellSigned) {
+        if (wellSigned && (row.rank().compareTo(claim.receipt().rank()) > 0 || row.status() == Status.BAD_SIGNATURE)) {
+            return new Complaint(
+                    Verdict.LOST,
+                    claim.slot(),
+                    "its row ranks later than the receipt, or denies its signature",
+                    Optional.of(row));
+        }
+        return new Complaint(
+                Verdict.COUNTED, claim.slot(), "it is in the cut and in the signed rows", Optional.of(row));
+    }
+
+    private static Complaint of(Verdict verdict, ReceiptFile claim, String reason) {
+        return new Complaint(verdict, claim.slot(), reason, Optional.empty());
+    }
+}

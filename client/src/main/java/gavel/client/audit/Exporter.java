@@ -1,0 +1,211 @@
+package gavel.client.audit;
+
+import gavel.client.Archive;
+import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Pass;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.lane.Tip;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.History;
+import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.tally.ProvedPage;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Copies a settled auction from a running cluster into a folder, verifying each piece. */
+public final class Exporter {
+    private static final Certificate IN_THE_LOG = new Certificate(List.of());
+
+    /** Each works on one reply and then waits for the next, so there are a few more than processors. */
+    private static final int THREADS = Runtime.getRuntime().availableProcessors() + 4;
+
+    private final Cluster cluster;
+    private final Archive archive;
+    private final Export export;
+    private final Progress progress;
+    private final Executor threads;
+
+    private Exporter(Client client, Export export, Progress progress, Executor threads) {
+        this.cluster = client.cluster();
+        this.archive = client.archive();
+        this.export = export;
+        this.progress = progress;
+        this.threads = threads;
+    }
+
+    /**
+     * Blocks until the export is whole. It throws ClusterException, perhaps as the cause of a CompletionException, if
+     * the auction is not settled or no validator gives some piece.
+     *
+     * @param pass the exchange's. It is used at the start only
+     */
+    public static Export.Manifest export(Client client, Digest auction, Pass pass, Export export, Progress progress) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+            return new Exporter(client, export, progress, threads).copy(auction, pass);
+        } catch (Fault fault) {
+            throw new ClusterException(
+                    true,
+                    "a quorum signed something that is wrong: "
+                            + fault.finding().detail());
+        }
+    }
+
+    private Export.Manifest copy(Digest auction, Pass pass) {
+        Ended ended = archive.ended(auction).join();
+        if (ended.cancelled().isPresent()) {
+            throw new ClusterException(
+                    true,
+                    ended.name() + " was cancelled, so its bids stay sealed: "
+                            + ended.cancelled().get());
+        }
+        History history = history(ended, pass);
+        Settled day = Settled.replay(cluster, history, auction);
+        export.write(Export.LOG, List.of(history));
+        List<Ciphertext> reserves = day.auction().reserves();
+        export.write(
+                Export.RESERVES,
+                openings(
+                        0,
+                        ChunkId.covering(Optional.empty(), reserves.size()),
+                        id -> Chunk.ofReserves(cluster, auction, id, reserves),
+                        Progress.NONE));
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            copyShard(day, shard);
+        }
+        export.write(Export.BALANCES, balances(day).stream().toList());
+        Export.Manifest manifest = new Export.Manifest(cluster.id(), auction, ended.name());
+        export.write(manifest);
+        return manifest;
+    }
+
+    private History history(Ended ended, Pass pass) {
+        progress.begin("log", ended.endedAt() - ended.base());
+        Optional<CertifiedCheckpoint> base = ended.base() == 0
+                ? Optional.empty()
+                : Optional.of(archive.checkpoint(ended.base()).join());
+        List<byte[]> pages = base.stream()
+                .map(CertifiedCheckpoint::checkpoint)
+                .flatMap(checkpoint -> IntStream.range(0, checkpoint.pages().size())
+                        .mapToObj(page -> archive.page(checkpoint, page, pass).join()))
+                .toList();
+        List<Block> blocks = new ArrayList<>();
+        for (long next = ended.base() + 1;
+                next <= ended.endedAt();
+                next = blocks.getLast().height() + 1) {
+            List<Block> run = archive.blocks(next, ended.endedAt(), pass).join();
+            blocks.addAll(run);
+            progress.step(run.size());
+        }
+        return new History(base, pages, blocks);
+    }
+
+    /** There is no checkpoint if the settlement let another auction close. */
+    private Optional<CertifiedCheckpoint> balances(Settled day) {
+        long height = day.ledger().height();
+        return day.ledger().checkpointHeight() == height
+                ? Optional.of(archive.checkpoint(height).join())
+                : Optional.empty();
+    }
+
+    private void copyShard(Settled day, int shard) {
+        progress.begin(
+                day.task("batches", shard),
+                day.cut(shard).stream().mapToLong(Tip::number).sum());
+        List<List<StampedBatch>> lanes =
+                each(day.cut(shard), tip -> copyLane(new Batch.Place(day.id(), shard, tip.lane()), tip));
+        progress.begin(
+                day.task("shares", shard),
+                lanes.stream().mapToLong(lane -> chunks(lane).size()).sum());
+        for (List<StampedBatch> lane : lanes) {
+            LaneId id = lane.getFirst().header().lane();
+            List<CheckedBatch> checked = Lane.check(lane, Progress.NONE);
+            export.write(
+                    Export.keys(shard, id),
+                    openings(shard, chunks(lane), chunk -> Chunk.ofBids(cluster, day.id(), chunk, checked), progress));
+        }
+        int lots = day.result().lots().size();
+        progress.begin(day.task("rows", shard), lots);
+        List<ProvedPage> pages = new ArrayList<>();
+        archive.pages(day.summary(), shard, lots, run -> {
+                    pages.addAll(run);
+                    progress.step(
+                            run.stream().filter(page -> page.page().endsLot()).count());
+                })
+                .join();
+        export.write(Export.rows(shard), pages);
+    }
+
+    private List<StampedBatch> copyLane(Batch.Place lane, Tip tip) {
+        List<CertifiedHeader> links = new ArrayList<>();
+        List<StampedBatch> batches = new ArrayList<>();
+        Optional<CertifiedHeader> next = Optional.empty();
+        do {
+            List<Batch> run = archive.batches(
+                            lane,
+                            tip.number() - batches.size(),
+                            next.map(link -> link.header().digest()).orElse(tip.digest()))
+                    .join();
+            for (Batch batch : run) {
+                links.add(next.orElseGet(() -> new CertifiedHeader(batch.header(), IN_THE_LOG)));
+                batches.add(new StampedBatch(
+                        batch.header(),
+                        next.map(link -> link.certificate().stampNs(cluster)).orElse(tip.stampNs()),
+                        batch.entries()));
+                next = batch.previous();
+            }
+            progress.step(run.size());
+        } while (next.isPresent());
+        export.write(Export.batches(lane.shard(), lane.lane()), links.reversed());
+        export.write(
+                Export.entries(lane.shard(), lane.lane()),
+                Entries.concat(batches.reversed().stream()
+                                .map(StampedBatch::entries)
+                                .toList())
+                        .bytes());
+        return batches.reversed();
+    }
+
+    private static List<ChunkId> chunks(List<StampedBatch> lane) {
+        BatchHeader last = lane.getLast().header();
+        return ChunkId.covering(Optional.of(last.lane()), last.end());
+    }
+
+    private List<OpenedChunk> openings(int shard, List<ChunkId> ids, Function<ChunkId, Chunk> check, Progress counted) {
+        return each(ids, id -> {
+            OpenedChunk opened = archive.opening(shard, id, check.apply(id)).join();
+            counted.step(1);
+            return opened;
+        });
+    }
+
+    /** On threads of its own: the common pool verifies the replies that these wait for. */
+    private <T, R> List<R> each(List<T> items, Function<T, R> work) {
+        return Futures.all(items.stream()
+                        .map(item -> CompletableFuture.supplyAsync(() -> work.apply(item), threads))
+                        .toList())
+                .join();
+    }
+}

@@ -1,0 +1,147 @@
+package gavel.client.audit;
+
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.lane.Tip;
+import gavel.protocol.quorum.Checks;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One lane of the export, with headers that are proved to be those of the cut. */
+record Lane(Settled day, int shard, LaneId id, List<CertifiedHeader> links, List<Long> stampsNs) {
+    /** Follows the hashes down from the cut's tip. Throws {@link Fault}. */
+    static Lane read(Settled day, Export export, int shard, Tip tip) {
+        Export.Parts<CertifiedHeader> file = Export.batches(shard, tip.lane());
+        List<CertifiedHeader> links = export.read(file);
+        Fault.unless(
+                links.size() == tip.number()
+                        && links.getLast().header().digest().equals(tip.digest()),
+                Finding.Kind.CUT,
+                file.name() + " does not end at batch " + tip.number() + ", as the cut has it");
+        Long[] stampsNs = new Long[links.size()];
+        stampsNs[links.size() - 1] = tip.stampNs();
+        for (int above = links.size() - 1; above > 0; above--) {
+            BatchHeader.Link link = links.get(above - 1).link(day.cluster());
+            Fault.unless(
+                    link.equals(links.get(above).header().previous()),
+                    Finding.Kind.CUT,
+                    "batch " + above + " in " + file.name() + " is not the one that batch " + (above + 1) + " follows");
+            stampsNs[above - 1] = link.stampNs();
+        }
+        Lane lane = new Lane(day, shard, tip.lane(), links, List.of(stampsNs));
+        IntStream.rangeClosed(1, links.size()).forEach(lane::checkPlace);
+        return lane;
+    }
+
+    int batches() {
+        return links.size();
+    }
+
+    /** How many entries it has. */
+    int length() {
+        return links.getLast().header().end();
+    }
+
+    /** By its number, from 1. */
+    BatchHeader header(int number) {
+        return links.get(number - 1).header();
+    }
+
+    /** Verifies each certificate but the tip's, which is the log's to prove. */
+    void checkCertificates(Findings findings) {
+        Runs.of(
+                        links.subList(0, links.size() - 1),
+                        link -> link.certificate().votes().size())
+                .parallelStream()
+                .forEach(run -> {
+                    Checks checks = new Checks(day.cluster());
+                    List<BooleanSupplier> verdicts =
+                            run.stream().map(link -> link.check(checks)).toList();
+                    for (int i = 0; i < run.size(); i++) {
+                        if (!verdicts.get(i).getAsBoolean()) {
+                            findings.add(Finding.of(
+                                    Finding.Kind.CERTIFICATE,
+                                    name(run.get(i).header().number()) + " has no quorum of valid votes"));
+                        }
+                    }
+                });
+    }
+
+    /** The batches, unless {@code entries} differs in any way from what was certified. */
+    Optional<List<StampedBatch>> stamped(byte[] entries) {
+        List<StampedBatch> batches = IntStream.rangeClosed(1, batches())
+                .parallel()
+                .mapToObj(number -> stamped(entries, number))
+                .flatMap(Optional::stream)
+                .toList();
+        return Optional.of(batches)
+                .filter(_ -> batches.size() == batches() && entries.length == (long) length() * Entries.SIZE);
+    }
+
+    /** One batch out of the lane's entries, unless it differs from what was certified. */
+    Optional<StampedBatch> stamped(byte[] entries, int number) {
+        BatchHeader header = header(number);
+        return slice(entries, header.first(), header.end())
+                .filter(found -> found.tree().root().equals(header.root()))
+                .map(found -> new StampedBatch(header, stampsNs.get(number - 1), found));
+    }
+
+    /** The entries at these places in a lane's file, if they are there and well formed. */
+    static Optional<Entries> slice(byte[] entries, int from, int to) {
+        if ((long) to * Entries.SIZE > entries.length) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(new Entries(Arrays.copyOfRange(entries, from * Entries.SIZE, to * Entries.SIZE)));
+        } catch (IllegalArgumentException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    /** Checks the entries' signatures, on all processors. */
+    static List<CheckedBatch> check(List<StampedBatch> batches, Progress progress) {
+        return Runs.of(batches, batch -> batch.entries().count()).parallelStream()
+                .flatMap(run -> {
+                    List<CheckedBatch> checked = CheckedBatch.check(run);
+                    progress.step(run.stream()
+                            .mapToInt(batch -> batch.entries().count())
+                            .sum());
+                    return checked.stream();
+                })
+                .toList();
+    }
+
+    String name(int number) {
+        return "batch " + number + " of " + this;
+    }
+
+    @Override
+    public String toString() {
+        return "lane " + id + " in shard " + shard;
+    }
+
+    /** What honest voters check before they vote. */
+    private void checkPlace(int number) {
+        BatchHeader header = header(number);
+        Fault.unless(
+                header.auction().equals(day.id())
+                        && header.shard() == shard
+                        && header.lane().equals(id)
+                        && header.number() == number
+                        && header.first()
+                                == (number == 1 ? 0 : header(number - 1).end()),
+                Finding.Kind.CUT,
+                name(number) + " belongs somewhere else");
+        Fault.unless(
+                stampsNs.get(number - 1) < day.auction().listing().closeNs(),
+                Finding.Kind.CUT,
+                name(number) + " is stamped after the close");
+    }
+}

@@ -1,0 +1,153 @@
+package gavel.client.audit;
+
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.lane.Tip;
+import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.Revealed;
+import gavel.protocol.tally.Standings;
+import gavel.protocol.tally.Tally;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Works one shard's tally out again from its lanes, and holds the published rows against it. */
+final class ShardAudit {
+    /** What a shard whose lanes and openings are sound comes to. */
+    record Outcome(Tally tally, long batches, long entries, RowList rows) {}
+
+    private final Settled day;
+    private final Export export;
+    private final int shard;
+    private final Findings findings;
+    private final Progress progress;
+    private final Optional<RowList> published;
+    private final boolean publishedIsSigned;
+
+    ShardAudit(Settled day, Export export, int shard, Findings findings, Progress progress) {
+        this.day = day;
+        this.export = export;
+        this.shard = shard;
+        this.findings = findings;
+        this.progress = progress;
+        this.published = findings.attempt(() -> new RowList(day.result(), export.read(Export.rows(shard))));
+        this.publishedIsSigned =
+                published.filter(rows -> rows.isSigned(day.summary(), shard)).isPresent();
+        if (published.isPresent() && !publishedIsSigned) {
+            findings.add(Finding.of(
+                    Finding.Kind.FILE, Export.rows(shard).name() + " is not the list that the validators signed"));
+        }
+    }
+
+    Optional<Outcome> run() {
+        List<Tip> cut = day.cut(shard);
+        progress.begin(
+                day.task("certificates", shard),
+                cut.stream().mapToLong(Tip::number).sum());
+        List<Lane> lanes = each(cut, tip -> {
+            Lane lane = Lane.read(day, export, shard, tip);
+            lane.checkCertificates(findings);
+            progress.step(lane.batches());
+            return lane;
+        });
+        long entries = lanes.stream().mapToLong(Lane::length).sum();
+        progress.begin(day.task("signatures", shard), entries);
+        List<List<CheckedBatch>> checked = each(lanes, lane -> Lane.check(batches(lane), progress));
+        progress.begin(day.task("shares", shard), entries);
+        List<Map.Entry<LaneId, long[]>> opened = each(checked, this::open);
+        if (opened.size() < cut.size()) {
+            return Optional.empty();
+        }
+        progress.begin(day.task("statuses", shard), 1);
+        Revealed revealed = reveal(
+                checked.stream().flatMap(List::stream).toList(),
+                opened.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        RowList rows = compare(revealed);
+        progress.step(1);
+        return Optional.of(new Outcome(
+                revealed.tally(), lanes.stream().mapToLong(Lane::batches).sum(), entries, rows));
+    }
+
+    private List<StampedBatch> batches(Lane lane) {
+        String file = Export.entries(shard, lane.id());
+        byte[] entries = export.read(file);
+        List<StampedBatch> batches = lane.stamped(entries).orElseThrow(() -> {
+            if (publishedIsSigned) {
+                Tampering.name(lane, entries, published.orElseThrow()).forEach(findings::add);
+            }
+            return new Fault(Finding.Kind.FILE, file + " is not what the validators certified");
+        });
+        for (StampedBatch batch : batches) {
+            Fault.unless(
+                    IntStream.range(0, batch.entries().count())
+                            .allMatch(i ->
+                                    batch.entries().lot(i) < day.result().lots().size()),
+                    Finding.Kind.CUT,
+                    lane.name(batch.header().number()) + " has an entry for a lot that is not listed");
+        }
+        return batches;
+    }
+
+    private Map.Entry<LaneId, long[]> open(List<CheckedBatch> batches) {
+        LaneId lane = batches.getFirst().batch().header().lane();
+        Export.Parts<OpenedChunk> file = Export.keys(shard, lane);
+        Opened opened = Fault.ifRefused(
+                Finding.Kind.SHARES,
+                file.name(),
+                () -> Opened.verify(day.cluster(), day.id(), Map.of(lane, batches), List.of(), export.read(file)));
+        progress.step(Opened.length(batches));
+        return Map.entry(lane, opened.amounts(lane));
+    }
+
+    private Revealed reveal(List<CheckedBatch> cut, Map<LaneId, long[]> amounts) {
+        Standings standings = new Standings(cut, day.auction().bidders(), shard, new SecureRandom().nextLong());
+        Paging paging = new Paging(standings, day.result().lots().size());
+        int parts = Runtime.getRuntime().availableProcessors();
+        List<Paging.Encoded> pages = IntStream.range(0, parts)
+                .parallel()
+                .mapToObj(part -> paging.encode(part, parts))
+                .flatMap(List::stream)
+                .toList();
+        return new Revealed(day.id(), paging, pages, lane -> Objects.requireNonNull(amounts.get(lane)));
+    }
+
+    /** Returns the true rows. Equal roots mean equal rows, so they are compared one by one only to name a fault. */
+    private RowList compare(Revealed revealed) {
+        boolean right =
+                revealed.tally().revealed().equals(day.summary().revealed().get(shard));
+        if (right && publishedIsSigned) {
+            return published.orElseThrow();
+        }
+        if (!right) {
+            findings.add(Finding.of(
+                    Finding.Kind.CUT,
+                    "the rows that the validators signed for shard " + shard + " do not follow from its cut"));
+        }
+        RowList truth = new RowList(
+                day.result(),
+                IntStream.range(0, revealed.leaves())
+                        .parallel()
+                        .mapToObj(revealed::page)
+                        .toList());
+        published.ifPresent(rows -> findings.attempt(() -> {
+            rows.compare(truth, findings);
+            return rows;
+        }));
+        return truth;
+    }
+
+    /** What {@code work} gives for each item that it finds no fault with. */
+    private <T, R> List<R> each(List<T> items, Function<T, R> work) {
+        return items.parallelStream()
+                .flatMap(item -> findings.attempt(() -> work.apply(item)).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,109 @@
+package gavel.node.api;
+
+import gavel.core.lane.LaneStore;
+import gavel.core.log.LogArchive;
+import gavel.protocol.api.Replies;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.opening.ChunkId;
+import gavel.wire.Digest;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * What an export is made of. An auction's lanes and openings are public once it has a result. The log holds every
+ * account's money, so reading it takes the exchange's pass.
+ */
+final class AuditRoutes {
+    private static final int REPLY_BYTES = 2 << 20;
+    private static final int MOST_BLOCKS = 256;
+
+    private final Backend backend;
+    private final AuctionRoutes auctions;
+    private final AccountRoutes accounts;
+
+    AuditRoutes(Backend backend, AuctionRoutes auctions, AccountRoutes accounts) {
+        this.backend = backend;
+        this.auctions = auctions;
+        this.accounts = accounts;
+    }
+
+    void end(Request request) {
+        Digest auction = request.auction();
+        backend.onCore(
+                request,
+                () -> request.reply(backend.ledger()
+                        .ended(auctions.find(auction.toString()).id())
+                        .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "the auction has not ended"))));
+    }
+
+    void batches(Request request) {
+        Digest auction = request.auction();
+        LaneId lane = lane(request).orElseThrow(() -> new Problem(Problem.Kind.MALFORMED, "the query names no lane"));
+        int number = request.position("number");
+        Digest digest = Request.parse(
+                "digest", () -> Digest.fromHex(request.text("digest").orElse("")));
+        LaneStore lanes = new LaneStore(backend.validator().self().store(), auction);
+        afterResult(
+                request,
+                () -> Optional.of(lanes.descend(lane, number, digest, 1, REPLY_BYTES))
+                        .filter(batches -> !batches.isEmpty())
+                        .map(Replies.Batches::new));
+    }
+
+    void opening(Request request) {
+        Digest auction = request.auction();
+        ChunkId chunk = Request.parse("the chunk", () -> new ChunkId(lane(request), request.position("chunk")));
+        afterResult(request, () -> backend.validator().shares().evidence(auction, chunk));
+    }
+
+    void checkpoint(Request request) {
+        int height = request.position("height");
+        read(request, () -> log().checkpoint(height));
+    }
+
+    void snapshotPage(Request request) {
+        int height = request.position("height");
+        int page = request.position("page");
+        accounts.asExchange(
+                request,
+                "read the log",
+                () -> read(request, () -> log().page(height, page).map(Replies.SnapshotPage::new)));
+    }
+
+    void blocks(Request request) {
+        int from = request.position("from");
+        int count = Math.min(MOST_BLOCKS, request.position("to") - from + 1);
+        if (from < 1 || count < 1) {
+            throw new Problem(Problem.Kind.MALFORMED, "from must be at least 1, and to at least from");
+        }
+        accounts.asExchange(
+                request,
+                "read the log",
+                () -> read(
+                        request,
+                        () -> Optional.of(log().blocks(from, count, REPLY_BYTES))
+                                .filter(blocks -> !blocks.isEmpty())
+                                .map(Replies.Blocks::new)));
+    }
+
+    private LogArchive log() {
+        return backend.validator().log().archive();
+    }
+
+    private void afterResult(Request request, Supplier<Optional<?>> value) {
+        Digest auction = request.auction();
+        read(request, () -> backend.validator().results().published(auction).flatMap(_ -> value.get()));
+    }
+
+    /** What one validator lacks another may hold, so that is no fault of the request. */
+    private void read(Request request, Supplier<Optional<?>> value) {
+        backend.slowly(
+                request,
+                () -> request.replyEncoded(request.encode(value.get()
+                        .orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "it does not hold that, or not yet")))));
+    }
+
+    private static Optional<LaneId> lane(Request request) {
+        return request.text("lane").map(text -> Request.parse("the lane", () -> LaneId.parse(text)));
+    }
+}

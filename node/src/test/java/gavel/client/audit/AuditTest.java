@@ -1,0 +1,315 @@
+package gavel.client.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import gavel.client.audit.Complaint.Verdict;
+import gavel.client.audit.Finding.Kind;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.Tip;
+import gavel.protocol.opening.Opened;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.Page;
+import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.Revealed;
+import gavel.protocol.tally.Standings;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Here, not with the client, because it audits what real validators did. */
+class AuditTest {
+    private static TwoDays days;
+
+    /** A copy of the busy day's export, to spoil. */
+    private Export export;
+
+    private Settled day;
+
+    // One of shard 0's bids, and where it counts.
+    private Lane lane;
+    private byte[] entries;
+    private int victim;
+    private Digest slot;
+
+    @BeforeAll
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    static void run(@TempDir Path folder) throws Exception {
+        days = new TwoDays(folder);
+    }
+
+    @BeforeEach
+    void copy(@TempDir Path folder) throws IOException {
+        export = new Export(folder);
+        for (String name : files()) {
+            export.write(name, days.busy.read(name));
+        }
+        day = Settled.read(days.cluster, export, days.auction);
+        Page.Row row = export.read(Export.rows(0)).getFirst().page().rows().get(Page.ROWS / 2);
+        Tip tip = day.auction().cut(0).orElseThrow().tip(row.rank().lane()).orElseThrow();
+        lane = Lane.read(day, export, 0, tip);
+        entries = export.read(Export.entries(0, lane.id()));
+        victim = lane.header(row.rank().batch()).first() + row.rank().index();
+        slot = row.slot();
+    }
+
+    @Test
+    void anHonestDayPassesWithTheRightTotals() {
+        Audit audit = audit();
+        assertThat(audit.findings()).isEmpty();
+        assertThat(audit.passed()).isTrue();
+        Audit.Totals totals = audit.totals().orElseThrow();
+        assertThat(totals.rows())
+                .isEqualTo(Map.of("withdrawn", 4L, "applied", 2L, "over_deposit", 2L, "won", 1L, "lost", 297L));
+        assertThat(totals.sold()).isEqualTo(1);
+        assertThat(totals.money()).isEqualTo(new Books("3000.00", "2.02", "2997.98", true));
+    }
+
+    @Test
+    void aDayWithNoBidsPasses() {
+        Audit audit = Audit.of(days.cluster, days.quiet, Progress.NONE);
+        assertThat(audit.passed()).isTrue();
+        assertThat(audit.totals().orElseThrow().entries()).isZero();
+    }
+
+    @Test
+    void aTraderCannotExportEveryonesBalances() {
+        assertThat(days.refusal).hasMessageContaining("only the exchange may read the log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            ints = {
+                0,
+                Entries.LOT_AT + 3,
+                Entries.KEY_AT,
+                Entries.DEPOSIT_AT + 7,
+                Entries.U_AT,
+                Entries.BODY_AT,
+                Entries.PROOF_AT,
+                Entries.SIZE - 9
+            })
+    void aBidChangedAnywhereIsNamed(int offset) {
+        entries[victim * Entries.SIZE + offset] ^= 1;
+        assertNamed(Kind.CHANGED, slot, entries);
+    }
+
+    @Test
+    void aDroppedBidIsNamed() {
+        assertNamed(Kind.DROPPED, slot, splice(victim + 1, Entries.NONE));
+    }
+
+    @Test
+    void anAddedBidIsNamed() {
+        Sealer.Bidder stranger = new Sealer.Bidder(SigningKey.generate(new Random(1)), 0);
+        Entries extra = new Sealer(days.cluster, days.auction).withdrawal(stranger, 0, slot);
+        assertNamed(Kind.ADDED, extra.slot(days.auction, 0, 0), splice(victim, extra));
+    }
+
+    @Test
+    void aRepeatedBidIsNamed() {
+        assertNamed(Kind.ADDED, slot, splice(victim, new Entries(entries).only(victim)));
+    }
+
+    @Test
+    void noFileCanLoseOrChangeABitUnnoticed() throws IOException {
+        Random random = new Random(2);
+        for (String name : files()) {
+            byte[] real = export.read(name);
+            if (name.endsWith(".json") || real.length == 0) {
+                continue;
+            }
+            for (int round = 0; round < 4; round++) {
+                byte[] spoiled = round == 0 ? Arrays.copyOf(real, real.length - 1) : real.clone();
+                int at = random.nextInt(real.length);
+                if (round > 0) {
+                    spoiled[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                }
+                export.write(name, spoiled);
+                assertThat(audit().passed())
+                        .as("%s, round %d, byte %d", name, round, at)
+                        .isFalse();
+            }
+            Files.delete(export.folder().resolve(name));
+            assertThat(audit().findings()).contains(Finding.of(Kind.FILE, name + " is missing"));
+            export.write(name, real);
+        }
+    }
+
+    @Test
+    void aQuorumThatSignsTheWrongWinnerIsCaught() {
+        LotResult north = day.result().lots().getFirst();
+        Offer real = north.winner().orElseThrow();
+        Offer cheaper = new Offer(real.slot(), real.account(), new Money(101), real.rank());
+        LotResult rigged = new LotResult(north.lot(), north.reserve(), north.rows(), Optional.of(cheaper));
+        days.settleFalsely(
+                export,
+                new Result(
+                        days.auction,
+                        day.result().revealed(),
+                        List.of(rigged, day.result().lots().getLast())));
+        assertThat(audit().findings())
+                .extracting(Finding::kind, Finding::slot)
+                .containsExactly(tuple(Kind.WINNER, Optional.of(real.slot())), tuple(Kind.MONEY, Optional.empty()));
+    }
+
+    @Test
+    void aQuorumThatPublishesAFalseAmountIsCaught() {
+        publishFalsely(cut(), amounts -> amounts[victim] = 333);
+        assertThat(audit().findings())
+                .anyMatch(found -> found.kind() == Kind.CHANGED
+                        && found.slot().equals(Optional.of(slot))
+                        && found.detail().contains("amount 3.33 in place of"));
+    }
+
+    @Test
+    void aQuorumThatLeavesBidsOutOfTheRowsIsCaughtAndTheirReceiptsProveIt() {
+        publishFalsely(
+                cut().stream()
+                        .filter(batch -> batch.batch().header().count() == 0)
+                        .toList(),
+                _ -> {});
+        List<ReceiptFile> lost = days.receipts.stream()
+                .filter(claim -> claim.receipt().rank().shard() == 0)
+                .toList();
+        assertThat(audit().findings().stream()
+                        .filter(found -> found.kind() == Kind.DROPPED)
+                        .map(found -> found.slot().orElseThrow()))
+                .containsExactlyInAnyOrderElementsOf(
+                        lost.stream().map(ReceiptFile::slot).toList());
+        assertThat(settle(lost.getFirst()).verdict()).isEqualTo(Verdict.LOST);
+    }
+
+    @Test
+    void aRealReceiptLeadsToItsRow() {
+        Complaint complaint = settle(days.receipts.get(41));
+        assertThat(complaint.verdict()).isEqualTo(Verdict.COUNTED);
+        assertThat(complaint.row().orElseThrow().amount()).contains(new Money(42));
+        assertThat(settle(days.receipts.getLast()).verdict()).isEqualTo(Verdict.COUNTED);
+    }
+
+    @Test
+    void aReceiptBeyondTheCutProvesALossOnlyIfAQuorumSignedIt() {
+        ReceiptFile real = days.receipts.getFirst();
+        BatchHeader header = real.receipt().next().header();
+        BatchHeader beyond =
+                new BatchHeader(days.auction, 0, header.lane(), 999, 0, 0, header.root(), header.previous());
+        Function<Certificate, ReceiptFile> claim = votes -> new ReceiptFile(
+                real.slot(),
+                new Receipt(new CertifiedHeader(beyond, votes), real.receipt().path()));
+        assertThat(settle(claim.apply(days.conspire(0, beyond.digest()))).verdict())
+                .isEqualTo(Verdict.LOST);
+        assertThat(settle(claim.apply(real.receipt().next().certificate())).verdict())
+                .isEqualTo(Verdict.FALSE_RECEIPT);
+    }
+
+    @Test
+    void anothersReceiptProvesNothingAndADamagedExportDecidesNothing() {
+        ReceiptFile real = days.receipts.getFirst();
+        assertThat(settle(new ReceiptFile(Digest.ZERO, real.receipt())).verdict())
+                .isEqualTo(Verdict.FALSE_RECEIPT);
+        export.write(Export.rows(0), export.read(Export.rows(0)).subList(1, 3));
+        assertThat(settle(real).verdict()).isEqualTo(Verdict.UNDECIDED);
+        assertThatThrownBy(() -> Complaint.settle(days.cluster, days.quiet, real))
+                .hasMessageContaining("the export is of");
+    }
+
+    private Audit audit() {
+        return Audit.of(days.cluster, export, Progress.NONE);
+    }
+
+    private Complaint settle(ReceiptFile claim) {
+        return Complaint.settle(days.cluster, export, claim);
+    }
+
+    private static List<String> files() throws IOException {
+        try (Stream<Path> all = Files.walk(days.busy.folder())) {
+            return all.filter(Files::isRegularFile)
+                    .map(file -> days.busy.folder().relativize(file).toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** The lane up to the victim, then {@code insert}, then the lane from {@code resume} on. */
+    private byte[] splice(int resume, Entries insert) {
+        Entries all = new Entries(entries);
+        return Entries.concat(List.of(all.slice(0, victim), insert, all.slice(resume, all.count())))
+                .bytes();
+    }
+
+    private void assertNamed(Kind kind, Digest named, byte[] spoiled) {
+        export.write(Export.entries(0, lane.id()), spoiled);
+        Audit audit = audit();
+        assertThat(audit.passed()).isFalse();
+        assertThat(audit.findings().stream().filter(found -> found.kind() != Kind.FILE))
+                .extracting(Finding::kind, found -> found.slot().orElseThrow())
+                .containsExactly(tuple(kind, named));
+    }
+
+    private List<CheckedBatch> cut() {
+        return day.cut(0).stream()
+                .flatMap(
+                        tip -> Lane.read(day, export, 0, tip)
+                                .stamped(export.read(Export.entries(0, tip.lane())))
+                                .orElseThrow()
+                                .stream())
+                .flatMap(batch -> CheckedBatch.check(List.of(batch)).stream())
+                .toList();
+    }
+
+    /** Has a quorum sign shard 0's rows as made from these batches, with the victim's lane's amounts changed. */
+    private void publishFalsely(List<CheckedBatch> batches, Consumer<long[]> change) {
+        Paging paging = new Paging(new Standings(batches, day.auction().bidders(), 0, 1), 2);
+        Revealed rows = new Revealed(days.auction, paging, paging.encode(0, 1), id -> {
+            List<CheckedBatch> own = batches.stream()
+                    .filter(batch -> batch.batch().header().lane().equals(id))
+                    .toList();
+            long[] amounts = Opened.verify(
+                            days.cluster, days.auction, Map.of(id, own), List.of(), export.read(Export.keys(0, id)))
+                    .amounts(id);
+            if (id.equals(lane.id())) {
+                change.accept(amounts);
+            }
+            return amounts;
+        });
+        export.write(
+                Export.rows(0),
+                IntStream.range(0, rows.leaves()).mapToObj(rows::page).toList());
+        days.settleFalsely(
+                export,
+                new Result(
+                        days.auction,
+                        List.of(rows.tally().revealed(), day.result().revealed().getLast()),
+                        day.result().lots()));
+    }
+}

@@ -1,0 +1,193 @@
+package gavel.client.audit;
+
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import gavel.client.Bidding;
+import gavel.client.Client;
+import gavel.client.Exchange;
+import gavel.client.Fate;
+import gavel.client.Futures;
+import gavel.client.Network;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
+import gavel.node.LocalRoster;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
+import gavel.node.keys.KeyFolder;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.Pass;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Body;
+import gavel.protocol.log.Commit;
+import gavel.protocol.log.History;
+import gavel.protocol.log.Phase;
+import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.RowsStored;
+import gavel.protocol.tally.Settlement;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Two auctions run on real processes in two shards, and exported: one with no bids, then one with all kinds. */
+final class TwoDays {
+    static final int PLAIN_BIDS = 150;
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Money DEPOSIT = new Money(1_000);
+
+    final Cluster cluster;
+    final Export quiet;
+    final Export busy;
+    final Digest auction;
+    final List<ReceiptFile> receipts = new ArrayList<>();
+
+    /** What an export with an account's pass in place of the exchange's failed with. */
+    final Throwable refusal;
+
+    private final LocalRoster roster;
+
+    TwoDays(Path folder) throws Exception {
+        roster = LocalRoster.create(folder, 4, 3, 2);
+        cluster = roster.holdCeremony();
+        quiet = new Export(folder.resolve("quiet"));
+        busy = new Export(folder.resolve("busy"));
+        List<Node> nodes = start();
+        try (Network network = new Network(cluster)) {
+            Client client = network.client();
+            Exchange exchange = client.exchange(LocalRoster.EXCHANGE);
+            List<Sealer.Bidder> bidders = List.of(enrol(exchange, 0), enrol(exchange, 1));
+            Listing first = list(exchange, "quiet", 2);
+            Listing second = list(exchange, "busy", 12);
+            auction = second.id(cluster);
+            bidders.forEach(bidder -> bid(client.bidding(auction, second.closeNs(), bidder.shard()), bidder));
+            client.reader().end(auction).join();
+            // The export must not need any one validator.
+            nodes.removeFirst().close();
+            Pass pass = Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs());
+            Exporter.export(client, first.id(cluster), pass, quiet, Progress.NONE);
+            Exporter.export(client, auction, pass, busy, Progress.NONE);
+            Pass traders = Pass.sign(cluster, bidders.getFirst().key(), Times.nowNs());
+            refusal = catchThrowable(
+                    () -> Exporter.export(client, auction, traders, new Export(folder.resolve("no")), Progress.NONE));
+        } finally {
+            nodes.forEach(Node::close);
+        }
+    }
+
+    /** What a quorum that conspires can sign. */
+    Certificate conspire(int shard, Digest statement) {
+        return Certificate.of(IntStream.rangeClosed(1, cluster.quorum())
+                .mapToObj(validator -> Vote.cast(
+                        cluster,
+                        shard,
+                        statement,
+                        validator,
+                        1,
+                        Boots.none(cluster.size()),
+                        KeyFolder.open(roster.config(validator).keys()).signingKey()))
+                .toList());
+    }
+
+    /** Rewrites an export's log as if a quorum had settled with another result. */
+    void settleFalsely(Export export, Result result) {
+        History real = export.read(Export.LOG).getFirst();
+        List<Certificate> stored = IntStream.range(0, cluster.shards())
+                .mapToObj(shard -> conspire(
+                        shard, RowsStored.statement(auction, result.revealed().get(shard))))
+                .toList();
+        CertifiedResult signed =
+                new CertifiedResult(result, conspire(0, result.summary().statement()));
+        Body body = new Body(List.of(new Command.Settle(new Settlement(signed, stored))));
+        BlockHeader last = real.blocks().getLast().commit().header();
+        BlockHeader header = new BlockHeader(last.height(), last.parent(), body.digest(), Optional.empty());
+        List<Block> blocks = new ArrayList<>(real.blocks());
+        blocks.set(
+                blocks.size() - 1,
+                new Block(new Commit(1, header, conspire(0, Phase.COMMIT.statement(1, header))), body));
+        export.write(Export.LOG, List.of(new History(real.base(), real.pages(), blocks)));
+    }
+
+    private List<Node> start() throws IOException {
+        List<Node> nodes = new ArrayList<>();
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            NodeConfig first = roster.config(validator);
+            NodeConfig second =
+                    new NodeConfig(first.cluster(), first.keys(), first.data().resolveSibling("data-1"), 1);
+            Node.genesis(second);
+            nodes.add(Node.start(first));
+            nodes.add(Node.start(second));
+        }
+        return nodes;
+    }
+
+    private Sealer.Bidder enrol(Exchange exchange, int shard) {
+        String name = Stream.iterate(0, i -> i + 1)
+                .map(i -> "trader-" + i)
+                .filter(one -> cluster.shardOf(one) == shard)
+                .findFirst()
+                .orElseThrow();
+        SigningKey key = SigningKey.generate(RANDOM);
+        exchange.order(new Instruction.Enrol(
+                        List.of(new Instruction.Enrolment(name, key.verifyingKey(), Optional.empty()))))
+                .join();
+        exchange.order(new Instruction.Credit(name, List.of(new Instruction.Transfer(name, new Money(1_000_000)))))
+                .join();
+        return new Sealer.Bidder(key, shard);
+    }
+
+    private static Listing list(Exchange exchange, String name, int seconds) {
+        Listing listing = new Listing(
+                name,
+                Times.nowNs() + Duration.ofSeconds(seconds).toNanos(),
+                List.of(Listing.Lot.named("north"), Listing.Lot.named("south")));
+        exchange.list(listing, List.of(new Money(100), new Money(900))).join();
+        return listing;
+    }
+
+    /** Bids of 1 to 150 cents on alternate lots, one over its deposit, a replacement and a withdrawal. */
+    private void bid(Bidding bidding, Sealer.Bidder bidder) {
+        Sealer sealer = bidding.sealer();
+        Entries plain = sealer.bids(
+                IntStream.rangeClosed(1, PLAIN_BIDS)
+                        .mapToObj(cents -> draft(bidder, cents, Optional.empty()))
+                        .toList(),
+                RANDOM);
+        IntFunction<Digest> slot = index -> plain.slot(auction, bidder.shard(), index);
+        Entries all = Entries.concat(List.of(
+                plain,
+                sealer.bids(
+                        List.of(
+                                draft(bidder, 5_000, Optional.empty()),
+                                draft(bidder, 200 + 2 * bidder.shard(), Optional.of(slot.apply(0)))),
+                        RANDOM),
+                sealer.withdrawal(bidder, 0, slot.apply(1))));
+        List<Fate> fates = Futures.all(bidding.send(all)).join();
+        for (int i = 0; i < fates.size(); i++) {
+            receipts.add(new ReceiptFile(
+                    all.slot(auction, bidder.shard(), i), ((Fate.Acknowledged) fates.get(i)).receipt()));
+        }
+    }
+
+    private static Sealer.Draft draft(Sealer.Bidder bidder, int cents, Optional<Digest> replaces) {
+        return new Sealer.Draft(bidder, cents % 2, new Money(cents), DEPOSIT, replaces);
+    }
+}

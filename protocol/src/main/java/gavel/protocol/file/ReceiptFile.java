@@ -1,0 +1,9 @@
+package gavel.protocol.file;
+
+import gavel.protocol.lane.Receipt;
+import gavel.wire.Digest;
+
+/** One receipt, as a trader hands it to an auditor. It says nothing of the amount. */
+public record ReceiptFile(Digest slot, Receipt receipt) {
+    public static final FileFormat<ReceiptFile> FORMAT = new FileFormat<>("receipt", 1, ReceiptFile.class, false);
+}
