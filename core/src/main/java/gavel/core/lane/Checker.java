@@ -124,9 +124,13 @@ final class Checker implements FirmLanes {
     }
 
     private CheckedBatch stamped(CheckedBatch checked) {
-        StampedBatch current = replica.lane(checked.batch().header().lane())
-                .firm(checked.batch().header().number())
-                .orElseThrow(() -> new IllegalStateException("the cut leaves out a batch that has a receipt"));
+        Lane lane = replica.lane(checked.batch().header().lane());
+        int number = checked.batch().header().number();
+        if (number > lane.goal()) {
+            throw new IllegalStateException("the cut leaves out a batch that has a receipt");
+        }
+        // A higher tip may have come since, and replaced the certificate that gave this batch its stamp.
+        StampedBatch current = lane.firm(number).orElse(checked.batch());
         return new CheckedBatch(current, checked.slots(), checked.wellSigned());
     }
 

@@ -121,6 +121,8 @@ final class Keeper {
 
     private void keep(ChunkState state, Combination combination, long[] amounts) {
         Tables.COMBINATIONS.put(self.store(), combination, parts.auction(), state.id);
+        // Peers are served from the store, which need not show a write before it is synced.
+        self.store().afterSync(() -> {});
         parts.chunks().hold(state);
         parts.chunks().open(state, amounts);
     }

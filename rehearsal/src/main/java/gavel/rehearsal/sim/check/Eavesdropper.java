@@ -3,6 +3,7 @@ package gavel.rehearsal.sim.check;
 import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 
+import gavel.core.Peer;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.crypto.group.Element;
@@ -10,6 +11,7 @@ import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.ShareProof;
+import gavel.protocol.Cluster;
 import gavel.protocol.bid.Amounts;
 import gavel.rehearsal.lies.Records;
 import gavel.rehearsal.sim.cast.Bid;
@@ -25,7 +27,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Reads every byte that honest validators send, looking for amounts and for anything that helps to open one. It holds
@@ -35,12 +39,18 @@ final class Eavesdropper {
     /** One ciphertext, and the auction that it was really sealed for. */
     private record Secret(AuctionWatch auction, Element u, String name) {}
 
+    /** In place of a validator: x is the sharing polynomial at zero. */
+    private static final int KEY = 0;
+
     private final Keys keys;
+    private final Set<Integer> liars;
+    private final Map<Peer, Machine> machines = new HashMap<>();
     private final Needles<Consumer<Machine>> needles = new Needles<>();
     private final Map<Digest, AuctionWatch> auctions = new HashMap<>();
     private final Map<AuctionWatch, Set<Element>> openable = new HashMap<>();
 
-    Eavesdropper(Keys keys) {
+    Eavesdropper(Keys keys, Set<Integer> liars) {
+        this.liars = liars;
         this.keys = keys;
     }
 
@@ -61,15 +71,18 @@ final class Eavesdropper {
             watchAmount(auction, reserve.cents());
         }
         List<Secret> all = List.copyOf(secrets.values());
-        watchMultiples(all, keys.whole(), "the key");
-        keys.shares().forEach(share -> watchMultiples(all, share.secret(), "share " + share.validator()));
+        watchMultiples(all, keys.whole(), KEY);
+        keys.shares().forEach(share -> watchMultiples(all, share.secret(), share.validator()));
     }
 
     void sent(Machine honest, Message message, byte[] bytes) {
+        machines.putIfAbsent(honest.peer(), honest);
         needles.search(bytes, found -> found.accept(honest));
-        if (message instanceof OpeningMessage opening
-                && !Records.find(opening, ShareProof.class).isEmpty()) {
-            requireClosed(honest, Objects.requireNonNull(auctions.get(opening.auction())), "a share of a fold");
+        if (message instanceof OpeningMessage opening) {
+            for (ShareProof proof : Records.find(opening, ShareProof.class)) {
+                AuctionWatch auction = Objects.requireNonNull(auctions.get(opening.auction()));
+                requireClosed(honest, auction, proof.validator(), "share " + proof.validator() + " of a fold");
+            }
         }
     }
 
@@ -82,13 +95,14 @@ final class Eavesdropper {
         }
     }
 
-    private void watchMultiples(List<Secret> secrets, Scalar scalar, String what) {
+    private void watchMultiples(List<Secret> secrets, Scalar scalar, int validator) {
+        String what = validator == KEY ? "the key" : "share " + validator;
         Points points = Group.standard().decode(secrets.stream().map(Secret::u).toList());
         List<Element> multiples = points.multiply(scalar).elements();
         for (int i = 0; i < secrets.size(); i++) {
             Secret secret = secrets.get(i);
             needles.add(multiples.get(i).bytes(), sender -> {
-                requireClosed(sender, secret.auction(), what + " of " + secret.name());
+                requireClosed(sender, secret.auction(), validator, what + " of " + secret.name());
                 ONLY_THE_CUT_OPENS.require(
                         openable(secret.auction()).contains(secret.u()),
                         () -> sender + " sent " + what + " of " + secret.name() + ", which must stay sealed");
@@ -96,12 +110,26 @@ final class Eavesdropper {
         }
     }
 
-    private static void requireClosed(Machine sender, AuctionWatch auction, String what) {
+    /** A share waits for its maker's clock, whoever passes it on. A key is a quorum's shares, and waits for them all. */
+    private void requireClosed(Machine sender, AuctionWatch auction, int maker, String what) {
         SEALED_UNTIL_THE_CLOSE_ENTRY.require(
                 auction.isClosed(), () -> sender + " sent " + what + " with no close entry for " + auction.sale());
+        IntPredicate isPast = validator -> {
+            Machine machine = machines.get(new Peer(validator, sender.peer().shard()));
+            return liars.contains(validator)
+                    || (machine != null
+                            && machine.latestWallNs()
+                                    >= auction.sale().listing().closeNs());
+        };
+        Cluster cluster = keys.cluster();
         SEALED_UNTIL_THE_CLOSE_ENTRY.require(
-                sender.latestWallNs() >= auction.sale().listing().closeNs(),
-                () -> sender + " sent " + what + " before its own clock passed the close of " + auction.sale());
+                maker == KEY
+                        ? IntStream.rangeClosed(1, cluster.size())
+                                        .filter(isPast)
+                                        .count()
+                                >= cluster.quorum()
+                        : isPast.test(maker),
+                () -> sender + " sent " + what + " before its maker's clock passed the close of " + auction.sale());
     }
 
     /** The u of each ciphertext that a closed auction opens. */

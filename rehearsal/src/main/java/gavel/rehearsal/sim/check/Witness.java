@@ -35,7 +35,7 @@ public final class Witness implements Network.Tap {
         this.liars = liars;
         this.agenda = agenda;
         this.log = new LogWatch(keys.cluster(), liars, agenda, this::auction);
-        this.eavesdropper = new Eavesdropper(keys);
+        this.eavesdropper = new Eavesdropper(keys, liars);
     }
 
     public AuctionWatch watch(Sale sale) {
