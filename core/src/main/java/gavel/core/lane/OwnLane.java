@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * next, and that one's certificate is the receipt for the first. Nothing here is stored: a restart opens a new lane.
  */
 final class OwnLane {
-    /** Each round costs every voter a certificate check, so a fast network must not spin them faster than this. */
-    private static final long ROUND_NS = Duration.ofMillis(25).toNanos();
-
     private static final long RESEND_NS = Duration.ofMillis(150).toNanos();
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
 
@@ -43,6 +40,7 @@ final class OwnLane {
 
     private final Self self;
     private final Replica replica;
+    private final Pace pace;
     private final LaneId id;
     private final Map<Digest, Waiting> unanswered = new LinkedHashMap<>();
     private final Queue<Waiting> ordinary = new ArrayDeque<>();
@@ -55,7 +53,8 @@ final class OwnLane {
     private boolean timerSet;
     private int taken;
 
-    OwnLane(Self self, Replica replica) {
+    OwnLane(Self self, Replica replica, Pace pace) {
+        this.pace = pace;
         this.self = self;
         this.replica = replica;
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
@@ -99,7 +98,7 @@ final class OwnLane {
         }
         long earlyNs = certified == null
                 ? 0
-                : certified.startNs() + ROUND_NS - self.host().monotonicNs();
+                : certified.startNs() + pace.roundNs() - self.host().monotonicNs();
         if (earlyNs <= 0) {
             propose();
             return;

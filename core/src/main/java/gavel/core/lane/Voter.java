@@ -29,15 +29,24 @@ final class Voter {
     private final Listing listing;
     private final Replica replica;
     private final Allowances allowances;
+    private final Pace pace;
     private final BooleanSupplier open;
     private final Runnable onChange;
     private List<Proposal> gathered = new ArrayList<>();
 
-    Voter(Self self, Listing listing, Replica replica, Allowances allowances, BooleanSupplier open, Runnable onChange) {
+    Voter(
+            Self self,
+            Listing listing,
+            Replica replica,
+            Allowances allowances,
+            Pace pace,
+            BooleanSupplier open,
+            Runnable onChange) {
         this.self = self;
         this.listing = listing;
         this.replica = replica;
         this.allowances = allowances;
+        this.pace = pace;
         this.open = open;
         this.onChange = onChange;
     }
@@ -62,6 +71,7 @@ final class Voter {
     }
 
     private void decide() {
+        long startNs = self.host().monotonicNs();
         List<Proposal> proposals = gathered;
         gathered = new ArrayList<>();
         Checks checks = new Checks(self.cluster());
@@ -80,6 +90,7 @@ final class Voter {
         if (!votes.isEmpty()) {
             self.store().afterSync(() -> votes.forEach(Runnable::run));
         }
+        pace.voted(proposals.size(), self.host().monotonicNs() - startNs);
         onChange.run();
     }
 
