@@ -9,22 +9,15 @@ import org.jspecify.annotations.Nullable;
 /** An auction's certified result, ready to be served many times over. Safe from any thread. */
 public final class Published {
     private final CertifiedResult result;
-    private final byte[] encoded;
     private @Nullable MerkleTree tree;
     private @Nullable Summary summary;
 
-    Published(CertifiedResult result, byte[] encoded) {
+    Published(CertifiedResult result) {
         this.result = result;
-        this.encoded = encoded;
     }
 
     public CertifiedResult result() {
         return result;
-    }
-
-    /** The {@link Wire} encoding of {@link #result}. Never change it. */
-    public byte[] encoded() {
-        return encoded;
     }
 
     public synchronized Summary summary() {

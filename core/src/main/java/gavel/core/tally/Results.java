@@ -10,7 +10,6 @@ import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -57,9 +56,7 @@ public final class Results {
     public Optional<Published> published(Digest auction) {
         return Optional.ofNullable(unsyncedResults.get(auction))
                 .or(() -> recall(auction))
-                .or(() -> self.store()
-                        .get(RESULTS.key(auction))
-                        .map(bytes -> remember(new Published(Wire.decode(CertifiedResult.class, bytes), bytes))));
+                .or(() -> RESULTS.get(self.store(), auction).map(Published::new).map(this::remember));
     }
 
     /**
@@ -107,10 +104,10 @@ public final class Results {
 
     /** Serves a verified result from now on, and runs {@code stored} once it is durable. */
     void publish(CertifiedResult result, Runnable stored) {
-        Published published = new Published(result, Wire.encode(result));
+        Published published = new Published(result);
         unsyncedResults.put(result.auction(), published);
         announce(result.auction());
-        self.store().put(RESULTS.key(result.auction()), published.encoded());
+        RESULTS.put(self.store(), result, result.auction());
         self.store().afterSync(() -> {
             remember(published);
             unsyncedResults.remove(result.auction());
