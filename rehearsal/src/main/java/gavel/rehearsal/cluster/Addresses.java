@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.security.SecureRandom;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -17,18 +19,23 @@ public final class Addresses {
     // Below the ports that systems give to outgoing connections, or one of those could take a killed validator's.
     private static final int LOWEST_PORT = 10_000;
     private static final int HIGHEST_PORT = 28_000;
+    private static final int BLOCK = 64;
+    private static final List<ServerSocket> GUARDS = new CopyOnWriteArrayList<>();
 
     private Addresses() {}
 
-    /** Ports on this machine that nothing listens on now. */
+    /** Ports on this machine that nothing listens on now, and that no other rehearsal will take. */
     public static Function<Peer, Endpoint> loopback() {
-        int span = HIGHEST_PORT - LOWEST_PORT;
-        int start = new SecureRandom().nextInt(span);
-        Iterator<Integer> free = IntStream.range(0, span)
-                .map(i -> LOWEST_PORT + (start + i) % span)
-                .filter(Addresses::isFree)
-                .iterator();
-        return _ -> new Endpoint(LOOPBACK, free.next(), free.next());
+        Queue<Integer> free = new ArrayDeque<>();
+        return _ -> {
+            while (free.size() < 2) {
+                int guard = claimBlock();
+                IntStream.range(guard + 1, guard + BLOCK)
+                        .filter(Addresses::isFree)
+                        .forEach(free::add);
+            }
+            return new Endpoint(LOOPBACK, free.remove(), free.remove());
+        };
     }
 
     /**
@@ -41,6 +48,22 @@ public final class Addresses {
             int first = port + 2 * (index / hosts.size());
             return new Endpoint(hosts.get(index % hosts.size()), first, first + 1);
         };
+    }
+
+    /** Claims a block by listening on its first port until this JVM ends, and returns that port. */
+    private static int claimBlock() {
+        int blocks = (HIGHEST_PORT - LOWEST_PORT) / BLOCK;
+        int start = new SecureRandom().nextInt(blocks);
+        for (int i = 0; i < blocks; i++) {
+            int port = LOWEST_PORT + (start + i) % blocks * BLOCK;
+            try {
+                GUARDS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+                return port;
+            } catch (IOException claimed) {
+                // Try the next block.
+            }
+        }
+        throw new IllegalStateException("no ports are free from " + LOWEST_PORT + " to " + HIGHEST_PORT);
     }
 
     private static boolean isFree(int port) {

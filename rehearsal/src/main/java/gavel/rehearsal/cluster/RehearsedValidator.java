@@ -1,19 +1,24 @@
 package gavel.rehearsal.cluster;
 
+import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.message.Message;
 import gavel.node.Jvm;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.keys.KeyCeremony;
+import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.ClusterFile;
 import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.lies.Liar;
+import gavel.rehearsal.lies.Lie;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -30,6 +35,7 @@ public final class RehearsedValidator {
     }
 
     private volatile Handicap handicap = Handicap.NONE;
+    private volatile @Nullable Liar liar;
 
     private RehearsedValidator() {}
 
@@ -60,9 +66,8 @@ public final class RehearsedValidator {
         });
         setUp(config, roster);
         if (mode != Mode.CEREMONY) {
-
-            Node.start(config, host -> new HandicappedHost(host, () -> handicap), this::hears)
-                    .awaitStop();
+            Peer self = new Peer(validator, config.shard());
+            Node.start(config, host -> wrap(host, self, config), this::hears).awaitStop();
         }
     }
 
@@ -78,9 +83,20 @@ public final class RehearsedValidator {
         Node.genesis(config);
     }
 
-    private boolean hears(Peer from, Message message) {
+    private synchronized Host wrap(Host real, Peer self, NodeConfig config) {
+        Liar wrapped = new Liar(
+                ClusterFile.read(config.cluster()),
+                self,
+                KeyFolder.open(config.keys()).signingKey(),
+                new HandicappedHost(real, () -> handicap));
+        liar = wrapped;
+        adopt(handicap);
+        return wrapped;
+    }
 
-        return !handicap.cutOffFrom().contains(from.validator());
+    private boolean hears(Peer from, Message message) {
+        Liar current = liar;
+        return !handicap.cutOffFrom().contains(from.validator()) && (current == null || current.hears(from, message));
     }
 
     private void obey(BufferedReader supervisor) {
@@ -89,12 +105,17 @@ public final class RehearsedValidator {
             if (line == null) {
                 Runtime.getRuntime().halt(0);
             }
-            handicap = JsonFiles.MAPPER.readValue(line, Handicap.class);
-            if (!handicap.lies().isEmpty()) {
-                throw new IOException("this build cannot lie");
-            }
+            adopt(JsonFiles.MAPPER.readValue(line, Handicap.class));
         } catch (IOException e) {
             Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private synchronized void adopt(Handicap next) {
+        handicap = next;
+        Liar current = liar;
+        if (current != null) {
+            next.lies().forEach(lie -> current.adopt(Lie.named(lie)));
         }
     }
 }
