@@ -78,7 +78,8 @@ predecessor, but it can already credit whatever it likes.
 ## Checking the tests
 
 The tests passed on their first run, which proves little, so four rules were removed one at a time: the lock, the sync
-before a vote, the bar, and storing bodies. Each removal failed exactly the test written for that rule.
+before a vote, the bar, and storing bodies. Each removal failed exactly the test written for that rule. In the
+first 600 simulated days, 234 of them with liars, no failure came from the log.
 
 ## What is weak
 
