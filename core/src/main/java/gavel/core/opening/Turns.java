@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 final class Turns {
     private static final Domain ORDER = new Domain("opener-order");
-    private static final long PATIENCE_NS = Duration.ofMillis(250).toNanos();
+    private static final long PATIENCE_NS = Duration.ofMillis(1500).toNanos();
     private static final long EARLY_PATIENCE_NS = Duration.ofSeconds(2).toNanos();
 
     private final Self self;
