@@ -20,10 +20,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <!-- Only for the libsodium binaries in its jar. -->
+      <!-- Only for the libsodium binaries in its jar, which are the tests' oracle. -->
       <groupId>com.goterl</groupId>
       <artifactId>lazysodium-java</artifactId>
       <version>5.2.0</version>
+      <scope>test</scope>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -71,7 +72,7 @@
               <argLine>${jvm.flags} -XX:MaxVectorSize=32</argLine>
               <reportNameSuffix>256-bit</reportNameSuffix>
               <includes>
-                <include>gavel/crypto/field/*Test.java</include>
+                <include>gavel/crypto/field/FieldTest.java</include>
                 <include>gavel/crypto/group/*Test.java</include>
                 <include>gavel/crypto/sign/*Test.java</include>
               </includes>

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Warmer {
     static final Warmer INSTANCE = new Warmer();
+    static final String THREAD_NAME = "gavel-vector-warmer";
 
     /** A process that never asked for vectors gets them after this many operations that could have used them. */
     private static final int OPERATIONS_BEFORE_SELF_START = 20_000;
@@ -52,7 +53,7 @@ final class Warmer {
 
     void start() {
         if (started.compareAndSet(false, true)) {
-            Thread.ofPlatform().name("gavel-vector-warmer").daemon().start(this::run);
+            Thread.ofPlatform().name(THREAD_NAME).daemon().start(this::run);
         }
     }
 

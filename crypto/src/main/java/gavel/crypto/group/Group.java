@@ -1,5 +1,6 @@
 package gavel.crypto.group;
 
+import gavel.crypto.field.Fields;
 import java.util.List;
 
 /**
@@ -8,12 +9,20 @@ import java.util.List;
  */
 public interface Group {
     static Group standard() {
-        return SodiumGroup.INSTANCE;
+        return CurveGroup.FASTEST;
     }
 
-    /** Gets the fastest code ready in the background. A long-running process calls this once, when it starts. */
+    /**
+     * Gets the vector code ready in the background, and returns at once. Until then the same answers come from code
+     * that is several times slower on batches. A long-running process calls this when it starts.
+     */
     static void warmUp() {
-        standard().generator();
+        Fields.warmUp();
+    }
+
+    /** False before the vector code is warm, and always on a machine that cannot run it. */
+    static boolean usesVectors() {
+        return Fields.vectorsAreWarm();
     }
 
     /** Decodes {@code count} encodings that start {@code stride} bytes apart. See {@link Points#valid}. */
@@ -44,9 +53,7 @@ public interface Group {
     /** Prepares a valid element for many multiplications. The last few are cached, so asking again is cheap. */
     FixedBase fixedBase(Element base);
 
-    default FixedBase generator() {
-        return fixedBase(Element.GENERATOR);
-    }
+    FixedBase generator();
 
     /** At position i, the sum over j of coefficients[j] times batches[j][i]. The coefficients must be public. */
     Points combine(List<Points> batches, List<Scalar> coefficients);

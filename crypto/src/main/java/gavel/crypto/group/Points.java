@@ -3,7 +3,6 @@ package gavel.crypto.group;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A batch of decoded elements, immutable and safe to share between threads. A point takes up to 192 bytes, so keep
@@ -49,9 +48,7 @@ public interface Points {
         return select(positions.stream().toArray());
     }
 
-    default Points slice(int from, int to) {
-        return select(IntStream.range(from, to).toArray());
-    }
+    Points slice(int from, int to);
 
     /** The sums, position by position. Constant time. */
     Points add(Points other);

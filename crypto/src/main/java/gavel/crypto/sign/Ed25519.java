@@ -14,6 +14,8 @@ import java.util.Map;
 
 /** RFC 8032's signing and ZIP-215's verification, in batches. */
 final class Ed25519 {
+    static final Ed25519 STANDARD = new Ed25519(Edwards25519.standard());
+
     private static final int HALF = Element.SIZE;
 
     /** What a seed expands to. */

@@ -1,6 +1,5 @@
 package gavel.crypto.sign;
 
-import gavel.crypto.sodium.SodiumZip215;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,13 +7,28 @@ import java.util.List;
 
 /** Signatures to be checked together. A signature's verdict never depends on the others. For one thread. */
 public final class SignatureBatch {
-    private record Claim(VerifyingKey key, Digest message, Signature signature) {}
+    private final List<Ed25519.Claim> claims = new ArrayList<>();
+    private final boolean frequentKeys;
 
-    private final List<Claim> claims = new ArrayList<>();
+    public SignatureBatch() {
+        this(false);
+    }
+
+    private SignatureBatch(boolean frequentKeys) {
+        this.frequentKeys = frequentKeys;
+    }
+
+    /**
+     * A batch whose keys come from a small, fixed set, such as the validators'. The process keeps a table for each,
+     * which halves the cost of a small batch. Never use it for keys that a stranger can choose.
+     */
+    public static SignatureBatch ofFrequentKeys() {
+        return new SignatureBatch(true);
+    }
 
     /** Returns the signature's position in the batch. */
     public int add(VerifyingKey key, Digest message, Signature signature) {
-        claims.add(new Claim(key, message, signature));
+        claims.add(new Ed25519.Claim(key, message.bytes(), signature));
         return claims.size() - 1;
     }
 
@@ -24,11 +38,6 @@ public final class SignatureBatch {
 
     /** The positions of the valid signatures. */
     public BitSet verify() {
-        BitSet valid = new BitSet();
-        for (int i = 0; i < claims.size(); i++) {
-            Claim claim = claims.get(i);
-            valid.set(i, SodiumZip215.verify(claim.key.bytes(), claim.message.bytes(), claim.signature.bytes()));
-        }
-        return valid;
+        return claims.isEmpty() ? new BitSet() : Ed25519.STANDARD.verify(claims, frequentKeys);
     }
 }

@@ -1,24 +1,19 @@
 package gavel.crypto.sign;
 
-import gavel.crypto.sodium.Sodium;
 import gavel.wire.Digest;
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** An Ed25519 private key. Signing is deterministic and takes constant time. The key never prints. */
 public final class SigningKey {
     public static final int SEED_SIZE = 32;
 
-    private final byte[] secret = new byte[64];
-    private final VerifyingKey verifyingKey;
+    private final byte[] seed;
+    private final Ed25519.Secret secret;
 
     private SigningKey(byte[] seed) {
-        byte[] key = new byte[VerifyingKey.SIZE];
-        Sodium.KEY_PAIR.call(key, secret, seed);
-        verifyingKey = VerifyingKey.fromBytes(key);
+        this.seed = seed.clone();
+        secret = Ed25519.STANDARD.expand(this.seed);
     }
 
     public static SigningKey generate(RandomGenerator random) {
@@ -34,33 +29,31 @@ public final class SigningKey {
         return new SigningKey(seed);
     }
 
-    /** Signs each message with the key at its position. */
+    /** Signs each message with the key at its position. Eight cost little more than one. */
     public static List<Signature> signAll(List<SigningKey> keys, List<Digest> messages) {
         if (keys.size() != messages.size()) {
             throw new IllegalArgumentException(keys.size() + " keys cannot sign " + messages.size() + " messages");
         }
-        return IntStream.range(0, keys.size())
-                .mapToObj(i -> keys.get(i).sign(messages.get(i)))
-                .toList();
+        return Ed25519.STANDARD.sign(
+                keys.stream().map(key -> key.secret).toList(),
+                messages.stream().map(Digest::bytes).toList());
     }
 
     public Signature sign(Digest message) {
-        byte[] signature = new byte[Signature.SIZE];
-        Sodium.SIGN.call(signature, MemorySegment.NULL, message.bytes(), (long) Digest.SIZE, secret);
-        return Signature.fromBytes(signature);
+        return signAll(List.of(this), List.of(message)).getFirst();
     }
 
     /** The secret itself, for a key file. */
     public byte[] seed() {
-        return Arrays.copyOf(secret, SEED_SIZE);
+        return seed.clone();
     }
 
     public VerifyingKey verifyingKey() {
-        return verifyingKey;
+        return secret.key();
     }
 
     @Override
     public String toString() {
-        return "SigningKey[for " + verifyingKey + "]";
+        return "SigningKey[for " + verifyingKey() + "]";
     }
 }

@@ -17,7 +17,7 @@ public final class Checks {
     public static final BooleanSupplier FAILED = () -> false;
 
     private final Cluster cluster;
-    private final SignatureBatch batch = new SignatureBatch();
+    private final SignatureBatch batch = SignatureBatch.ofFrequentKeys();
     private @Nullable BitSet valid;
 
     public Checks(Cluster cluster) {

@@ -4,7 +4,6 @@ import gavel.crypto.group.Scalar;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** ZIP-215 verification from libsodium's parts: any encodings of points, s below L, and 8sB = 8R + 8kA. */
 public final class SodiumZip215 {
@@ -31,7 +30,7 @@ public final class SodiumZip215 {
         return Arrays.equals(left, right);
     }
 
-    private static byte @Nullable [] timesEight(byte[] point) {
+    private static byte[] timesEight(byte[] point) {
         byte[] result = point.clone();
         for (int i = 0; i < 3; i++) {
             if (Sodium.EDWARDS_ADD.call(result, result, result) != 0) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** The group on libsodium, one point at a time. libsodium takes only encodings, so a batch holds those. */
+/** The tests' oracle: the group on libsodium, one point at a time. libsodium takes only encodings, so a batch holds those. */
 final class SodiumGroup implements Group {
     static final SodiumGroup INSTANCE = new SodiumGroup();
 
@@ -42,6 +42,11 @@ final class SodiumGroup implements Group {
     public Points concat(List<Points> batches) {
         return new Batch(
                 batches.stream().flatMap(batch -> batch.elements().stream()).toList(), new BitSet());
+    }
+
+    @Override
+    public FixedBase generator() {
+        return fixedBase(Element.GENERATOR);
     }
 
     @Override
@@ -141,6 +146,11 @@ final class SodiumGroup implements Group {
         @Override
         public Points select(int... positions) {
             return new Batch(Arrays.stream(positions).mapToObj(points::get).toList(), new BitSet());
+        }
+
+        @Override
+        public Points slice(int from, int to) {
+            return new Batch(points.subList(from, to), new BitSet());
         }
 
         @Override
