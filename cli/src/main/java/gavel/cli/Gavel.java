@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             WorkloadCommand.class,
             RehearseCommand.class,
             ValidatorCommand.class,
+            HandOverCommand.class,
             SimulateCommand.class,
             AuditCommand.class,
         })

@@ -5,6 +5,7 @@ import gavel.client.net.Links;
 import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Urls;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ final class Inquiry<T> {
         int flying;
         int overdue;
         int heard;
+        int archived;
 
         Round(int number) {
             this.number = number;
@@ -120,7 +122,11 @@ final class Inquiry<T> {
         }
         boolean stale = System.nanoTime() - round.startNs > LONGEST.toNanos();
         boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
-        if (links.isClosed() || (hopeless && !polling && (round.heard < overlap || stale || round.number == ROUNDS))) {
+        if (hopeless && round.archived >= overlap) {
+            result.completeExceptionally(new ClusterException(
+                    true, "the auction's bids are archived; ask an administrator to bring them back"));
+        } else if (links.isClosed()
+                || (hopeless && !polling && (round.heard < overlap || stale || round.number == ROUNDS))) {
             result.completeExceptionally(new ClusterException(false, failure()));
         } else if (hopeless) {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
@@ -155,6 +161,13 @@ final class Inquiry<T> {
 
     /** Does the costly part here, and returns what the loop must then do. */
     private Runnable weigh(Round asked, Reply reply) {
+        if (reply.status() == Urls.ARCHIVED_STATUS) {
+            // Each administrator archives on its own, so this is no refusal until all have been asked.
+            return () -> {
+                asked.archived++;
+                trouble = reply.problem();
+            };
+        }
         if (reply.blamesRequest()) {
             Refusal refusal = new Refusal(reply.status(), reply.problem());
             return () -> {

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class Validator {
     public static final int MAX_REQUEST_ENTRIES = Limits.ENTRIES_PER_REQUEST;
 
+    /** The ended auctions that the administrator has moved out of the store, and that must not be copied back. */
+    public static final Table<Boolean> ARCHIVED = new Table<>("archived", Boolean.class);
+
     private final Self self;
     private final Results results;
     private final Shares shares;
@@ -216,7 +219,9 @@ public final class Validator {
     }
 
     private void copyIfMissing(Ended ended) {
-        if (ended.stage() == Stage.SETTLED && !runs.containsKey(ended.id())) {
+        if (ended.stage() == Stage.SETTLED
+                && !runs.containsKey(ended.id())
+                && ARCHIVED.get(self.store(), ended.id()).isEmpty()) {
             copier.want(ended.id());
         }
     }

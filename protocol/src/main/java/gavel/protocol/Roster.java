@@ -16,9 +16,19 @@ public record Roster(String name, int epoch, int threshold, int shards, Verifyin
     public static final int MAX_VALIDATORS = 31;
     public static final int MAX_SHARDS = 64;
     private static final Domain ID = new Domain("roster");
+    private static final Domain MEMBER = new Domain("member");
 
     /** Where one process listens. */
-    public record Endpoint(String host, int peerPort, int apiPort) {}
+    public record Endpoint(String host, int peerPort, int apiPort) {
+        public Endpoint {
+            if (!host.matches("[A-Za-z0-9._:-]{1,253}")) {
+                throw new IllegalArgumentException("a host is a DNS name or an IP address");
+            }
+            if (Math.min(peerPort, apiPort) < 1 || Math.max(peerPort, apiPort) > 65_535) {
+                throw new IllegalArgumentException("a port of " + host + " is not from 1 to 65535");
+            }
+        }
+    }
 
     /**
      * One organisation.
@@ -30,6 +40,11 @@ public record Roster(String name, int epoch, int threshold, int shards, Verifyin
         public Member {
             Names.check("validator", name);
             endpoints = List.copyOf(endpoints);
+        }
+
+        /** What an organisation reads out, so that the others can check its line of the roster. */
+        public Digest fingerprint() {
+            return MEMBER.hash(name, identity, tlsPin);
         }
     }
 

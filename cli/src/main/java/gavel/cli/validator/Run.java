@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "run",
         description = "Run one process until it is stopped. It exits with 1, and says why, if it can no longer vote.",
-        footer = "  gavel validator run /etc/gavel/validator.json")
+        footer = "  gavel validator run /etc/gavel/validator-0.json")
 final class Run extends Action {
     @Mixin
     private ConfigParameter config;

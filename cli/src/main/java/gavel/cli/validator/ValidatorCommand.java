@@ -6,8 +6,18 @@ import picocli.CommandLine.Command;
         name = "validator",
         description = "Set up, run and look after one organisation's validator.",
         footerHeading = "%nExample:%n",
-        footer = "  gavel validator run /etc/gavel/validator.json",
+        footer = "  gavel validator doctor /etc/gavel/validator-0.json",
         subcommands = {
+            Init.class,
+            MakeRoster.class,
+            Fingerprint.class,
+            JoinCeremony.class,
+            Genesis.class,
             Run.class,
+            Examine.class,
+            Backups.Save.class,
+            Backups.Restore.class,
+            Archives.MoveOut.class,
+            Archives.MoveIn.class,
         })
 public final class ValidatorCommand {}

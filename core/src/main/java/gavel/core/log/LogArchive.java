@@ -2,12 +2,16 @@ package gavel.core.log;
 
 import gavel.core.Store;
 import gavel.core.Table;
+import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
 import gavel.protocol.log.Body;
+import gavel.protocol.log.Chain;
 import gavel.protocol.log.Commit;
 import gavel.protocol.log.History;
 import gavel.protocol.quorum.Certificate;
@@ -84,6 +88,25 @@ public final class LogArchive {
         }
         List<byte[]> pages = base.map(known -> pages(known.checkpoint())).orElse(List.of());
         return Optional.of(new History(base, pages, blocks));
+    }
+
+    /** The ledger as this disk has it, for a process that is not running. */
+    public Ledger ledger(Cluster cluster) {
+        Chain chain = new Chain(cluster);
+        replay(chain, () -> {}, () -> {});
+        return chain.ledger();
+    }
+
+    /** Takes a new chain to the base, if there is one, and then through every later block. */
+    void replay(Chain chain, Runnable atBase, Runnable afterBlock) {
+        computed(base()).ifPresent(checkpoint -> {
+            chain.restore(checkpoint, Snapshot.of(pages(checkpoint)));
+            atBase.run();
+        });
+        for (var next = block(chain.height() + 1); next.isPresent(); next = block(chain.height() + 1)) {
+            chain.apply(next.get());
+            afterBlock.run();
+        }
     }
 
     Optional<Checkpoint> computed(long height) {

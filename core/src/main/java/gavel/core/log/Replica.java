@@ -25,14 +25,7 @@ final class Replica {
         this.checkpoints = checkpoints;
         this.chain = new Chain(self.cluster());
         this.base = archive.base();
-        archive.computed(base).ifPresent(checkpoint -> {
-            chain.restore(checkpoint, Snapshot.of(archive.pages(checkpoint)));
-            checkpoints.make(chain);
-        });
-        for (var next = archive.block(height() + 1); next.isPresent(); next = archive.block(height() + 1)) {
-            chain.apply(next.get());
-            applied();
-        }
+        archive.replay(chain, () -> checkpoints.make(chain), this::applied);
     }
 
     Chain chain() {

@@ -92,15 +92,22 @@ final class AuditRoutes {
 
     private void afterResult(Request request, Supplier<Optional<?>> value) {
         Digest auction = request.auction();
-        read(request, () -> backend.validator().results().published(auction).flatMap(_ -> value.get()));
+        backend.slowly(
+                request,
+                auction,
+                () -> reply(
+                        request,
+                        backend.validator().results().published(auction).flatMap(_ -> value.get())));
+    }
+
+    private void read(Request request, Supplier<Optional<?>> value) {
+        backend.slowly(request, () -> reply(request, value.get()));
     }
 
     /** What one validator lacks another may hold, so that is no fault of the request. */
-    private void read(Request request, Supplier<Optional<?>> value) {
-        backend.slowly(
-                request,
-                () -> request.replyEncoded(request.encode(value.get()
-                        .orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "it does not hold that, or not yet")))));
+    private static void reply(Request request, Optional<?> value) {
+        request.replyEncoded(request.encode(
+                value.orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "it does not hold that, or not yet"))));
     }
 
     private static Optional<LaneId> lane(Request request) {

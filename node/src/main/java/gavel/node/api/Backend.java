@@ -3,6 +3,7 @@ package gavel.node.api;
 import gavel.core.Validator;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ledger;
+import gavel.wire.Digest;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -48,7 +49,9 @@ final class Backend implements AutoCloseable {
 
     void onCore(Request request, Runnable step) {
         request.on(core, () -> {
-            if (!validator.self().active()) {
+            // A log that was handed over is final, so no peer could add to it, and one process can serve its past
+            // alone.
+            if (!validator.self().active() && ledger().successor().isEmpty()) {
                 throw new Problem(Problem.Kind.NOT_READY, "it is still catching up with its peers");
             }
             recovered = true;
@@ -76,6 +79,16 @@ final class Backend implements AutoCloseable {
     /** For a read of the disk, or arithmetic. */
     void slowly(Request request, Runnable step) {
         onReader(slow, request, step);
+    }
+
+    /** The same for a read of an auction's bids, shares or rows, which the administrator may have moved away. */
+    void slowly(Request request, Digest auction, Runnable step) {
+        slowly(request, () -> {
+            if (Validator.ARCHIVED.get(validator.self().store(), auction).isPresent()) {
+                throw new Problem(Problem.Kind.ARCHIVED, "its bids are archived; an administrator can bring them back");
+            }
+            step.run();
+        });
     }
 
     /** Waits for the reads under way, since the store may close next. */

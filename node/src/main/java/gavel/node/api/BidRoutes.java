@@ -54,7 +54,7 @@ final class BidRoutes {
         Digest auction = request.auction();
         slots(
                 request,
-                slots -> backend.slowly(request, () -> {
+                slots -> backend.slowly(request, auction, () -> {
                     var results = backend.validator().results();
                     request.replyEncoded(request.encode(new Replies.Fates(slots.stream()
                             .map(slot -> results.fate(auction, slot))

@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.protocol.api.Urls;
 import java.util.Locale;
 
 /** Ends a request with an RFC 9457 error. Clients compare details across validators, so a detail names no process. */
@@ -15,6 +16,7 @@ final class Problem extends RuntimeException {
         NOT_FOUND(404, "There is no such thing"),
         WRONG_METHOD(405, "The address does not take this method"),
         TOO_SLOW(408, "The body did not arrive in time"),
+        ARCHIVED(Urls.ARCHIVED_STATUS, "The auction is in the archive"),
         CANCELLED(410, "The auction was cancelled"),
         TOO_LARGE(413, "The request is too large"),
         WRONG_SHARD(421, "The account lives in another shard"),

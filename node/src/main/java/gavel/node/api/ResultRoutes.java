@@ -49,7 +49,7 @@ final class ResultRoutes {
         var lastLot = request.number("lastLot", Integer.MAX_VALUE);
         await(
                 request,
-                published -> backend.slowly(request, () -> {
+                published -> backend.slowly(request, published.result().auction(), () -> {
                     int last = checked(lastLot.orElse(published.lots() - 1), published);
                     results.pages(published.result().auction(), checked(lot, published), page, last, Limits.PAGES)
                             .ifPresentOrElse(
@@ -65,6 +65,7 @@ final class ResultRoutes {
                 request,
                 published -> backend.slowly(
                         request,
+                        published.result().auction(),
                         () -> backend.validator()
                                 .shares()
                                 .lot(published.result().auction(), checked(lot, published), page)

@@ -102,7 +102,7 @@ public final class KeyCeremony {
     }
 
     /**
-     * Blocks until this validator has its share, the cluster file and, in a first epoch, its genesis.
+     * Blocks until this validator has its share, the cluster file and its genesis.
      *
      * @param attempt the same for all validators, and one higher after an abort
      */
@@ -117,6 +117,14 @@ public final class KeyCeremony {
             Optional<KeyFolder.Share> earlier = ceremony.keys.shares().stream()
                     .filter(share -> share.transcript().roster().context().equals(ceremony.context))
                     .findFirst();
+            if (Files.exists(config.cluster())
+                    && !earlier.map(share -> share.cluster().id())
+                            .equals(Optional.of(
+                                    ClusterFile.read(config.cluster()).id()))) {
+                throw new IllegalArgumentException(
+                        config.cluster()
+                                + " is another ceremony's cluster file. A new cluster needs a folder of its own, from 'gavel validator init'");
+            }
             KeyFolder.Share share = earlier.isPresent() ? earlier.get() : ceremony.makeShare();
             Files.deleteIfExists(ceremony.snapshotFile);
             Cluster cluster = new Cluster(roster, share.transcript().key());

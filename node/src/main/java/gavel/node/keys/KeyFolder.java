@@ -22,9 +22,9 @@ import java.util.stream.Stream;
 
 /** One organisation's secrets: its identity, and its share of each key. It lives apart from the data, and outlasts it. */
 public final class KeyFolder {
-    static final FileFormat<Identity> IDENTITY = new FileFormat<>("identity", 1, Identity.class, true);
-    static final FileFormat<Share> SHARE = new FileFormat<>("share", 1, Share.class, true);
-    static final String IDENTITY_FILE = "identity.json";
+    private static final FileFormat<Identity> IDENTITY = new FileFormat<>("identity", 1, Identity.class, true);
+    private static final FileFormat<Share> SHARE = new FileFormat<>("share", 1, Share.class, true);
+    private static final String IDENTITY_FILE = "identity.json";
 
     public record Identity(KeyFile signing, TlsIdentity tls) {}
 
@@ -54,6 +54,10 @@ public final class KeyFolder {
     static KeyFolder create(Path path, Identity identity) {
         IDENTITY.write(path.resolve(IDENTITY_FILE), identity);
         return new KeyFolder(path, identity);
+    }
+
+    public static boolean exists(Path path) {
+        return Files.exists(path.resolve(IDENTITY_FILE));
     }
 
     public static KeyFolder open(Path path) {
@@ -122,7 +126,10 @@ public final class KeyFolder {
     }
 
     void add(Share share) {
-        SHARE.write(shareFile(share.cluster().cluster()), share);
+        Path file = shareFile(share.cluster().cluster());
+        if (!Files.exists(file)) {
+            SHARE.write(file, share);
+        }
     }
 
     /**

@@ -27,6 +27,10 @@ public record DataFolder(Path path) {
     private static final FileFormat<Owner> OWNER = new FileFormat<>("store", 1, Owner.class, false);
 
     public record Owner(Digest cluster, int validator, int shard) {
+        public static Owner of(Cluster cluster, Peer peer) {
+            return new Owner(cluster.id(), peer.validator(), peer.shard());
+        }
+
         @Override
         public String toString() {
             return "validator %d, shard %d of cluster %s".formatted(validator, shard, cluster);
@@ -43,7 +47,7 @@ public record DataFolder(Path path) {
      */
     public Database open(Cluster cluster, Peer peer) {
         Path folder = store(cluster);
-        Owner owner = new Owner(cluster.id(), peer.validator(), peer.shard());
+        Owner owner = Owner.of(cluster, peer);
         if (Files.exists(folder.resolve(Database.DAMAGE_MARK))) {
             setAside(folder, "a read found damage in it");
         } else if (hasContent(folder) && !Files.exists(folder.resolve("CURRENT"))) {
@@ -71,6 +75,7 @@ public record DataFolder(Path path) {
                 throw new IllegalArgumentException(
                         "%s holds the data of %s, and this is %s".formatted(folder, found.get(), owner));
             }
+            new Archive(database, owner).undoPartialReturn();
             return database;
         } catch (RuntimeException e) {
             database.close();

@@ -14,8 +14,10 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -115,6 +117,32 @@ public final class Database implements AutoCloseable {
         });
     }
 
+    /** The first key that is not before {@code from}. */
+    Optional<byte[]> firstKey(byte[] from) {
+        return use("read", () -> {
+            try (RocksIterator rows = rocks.newIterator()) {
+                rows.seek(from);
+                rows.status();
+                return rows.isValid() ? Optional.of(rows.key()) : Optional.empty();
+            }
+        });
+    }
+
+    /** Rewrites every file, blobs included, without what was deleted. It is too slow for a running process. */
+    public void compact() {
+        use("compact", () -> {
+            rocks.setOptions(MutableColumnFamilyOptions.builder()
+                    .setEnableBlobGarbageCollection(true)
+                    .setBlobGarbageCollectionAgeCutoff(1)
+                    .build());
+            try (CompactRangeOptions how = new CompactRangeOptions()
+                    .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
+                rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, how);
+            }
+            return true;
+        });
+    }
+
     @Override
     public void close() {
         lifetime.writeLock().lock();
@@ -157,7 +185,7 @@ public final class Database implements AutoCloseable {
     }
 
     /** The first key after all that start with {@code prefix}. No key starts with the byte 0xff. */
-    private static byte[] end(byte[] prefix) {
+    static byte[] end(byte[] prefix) {
         int length = prefix.length;
         while (length > 0 && prefix[length - 1] == -1) {
             length--;

@@ -9,6 +9,9 @@ public final class Urls {
     /** The media type of the binary encoding. Anyone who does not ask for it gets JSON. */
     public static final String WIRE_TYPE = "application/vnd.gavel.wire";
 
+    /** The HTTP status of a read that this process has moved to its archive. Another may still serve it. */
+    public static final int ARCHIVED_STATUS = 409;
+
     public static final String STATUS = "/v1/status";
     public static final String AUCTIONS = "/v1/auctions";
     public static final String ACCOUNTS = "/v1/accounts";

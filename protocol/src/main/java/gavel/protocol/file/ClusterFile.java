@@ -16,6 +16,9 @@ public record ClusterFile(Digest id, Roster roster, ThresholdKey key) {
     /** What the cluster file is made from: the roster, before the ceremony has given it a key. */
     public static final FileFormat<Roster> ROSTER = new FileFormat<>("roster", 1, Roster.class, false);
 
+    /** One organisation's line of the roster. */
+    public static final FileFormat<Roster.Member> MEMBER = new FileFormat<>("member", 1, Roster.Member.class, false);
+
     public ClusterFile {
         if (!new Cluster(roster, key).id().equals(id)) {
             throw new IllegalArgumentException("its content does not match its id: only addresses may be edited");

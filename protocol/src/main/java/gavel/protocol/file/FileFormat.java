@@ -46,18 +46,13 @@ public record FileFormat<T>(String name, int version, Class<T> type, boolean sec
     }
 
     public T read(Path file) {
-        if (Files.isDirectory(file)) {
-            throw new MalformedException(file + " is a folder, not a " + PREFIX + name + " file");
-        }
-        try (InputStream in = Files.newInputStream(file)) {
-            byte[] content = in.readNBytes(MAX_BYTES + 1);
-            if (content.length > MAX_BYTES) {
-                throw new MalformedException(file + " is too large for a " + PREFIX + name + " file");
-            }
-            return decode(content, file.toString());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return decode(content(file), file.toString());
+    }
+
+    /** Whether the file says that it is of this kind. */
+    public boolean matches(Path file) {
+        JsonNode tree = parse(file.toString(), () -> Json.decode(JsonNode.class, content(file)));
+        return tree.path("format").asText().equals(PREFIX + name);
     }
 
     public void write(Path file, T value) {
@@ -65,6 +60,21 @@ public record FileFormat<T>(String name, int version, Class<T> type, boolean sec
             DurableFiles.createSecret(file, encode(value));
         } else {
             DurableFiles.write(file, encode(value));
+        }
+    }
+
+    private byte[] content(Path file) {
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException(file + " is a folder, not a " + PREFIX + name + " file");
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] content = in.readNBytes(MAX_BYTES + 1);
+            if (content.length > MAX_BYTES) {
+                throw new IllegalArgumentException(file + " is too large for a " + PREFIX + name + " file");
+            }
+            return content;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -1,0 +1,100 @@
+package gavel.cli.validator;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.node.Maintenance;
+import gavel.node.store.Archive;
+import gavel.protocol.ledger.Ended;
+import gavel.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import me.tongfei.progressbar.ProgressBar;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Ended auctions out of a stopped process's store, and back. */
+final class Archives {
+    record Moved(String name, Digest auction, Path file) {}
+
+    private Archives() {}
+
+    @Command(
+            name = "archive",
+            description = {
+                "Move the bids, shares and revealed rows of ended auctions to one file each. Stop the process first.",
+                "Their listings and results stay, and are still served."
+            },
+            footer = "  gavel validator archive /etc/gavel/validator-0.json --to /mnt/archive --keep 30")
+    static final class MoveOut extends Action {
+        @Mixin
+        private ConfigParameter config;
+
+        @Option(names = "--to", required = true, paramLabel = "FOLDER", description = "Where the files go.")
+        private Path folder;
+
+        @Option(
+                names = "--keep",
+                defaultValue = "30",
+                paramLabel = "COUNT",
+                description = "How many of the latest ended auctions stay in the store. Default: ${DEFAULT-VALUE}.")
+        private int keep;
+
+        @Override
+        protected Exit run() throws IOException {
+            if (keep < 0) {
+                throw new IllegalArgumentException("--keep is 0 or more, not " + keep);
+            }
+            List<Moved> moved = new ArrayList<>();
+            try (Maintenance store = new Maintenance(config.read())) {
+                List<Ended> ended = store.archivable();
+                List<Ended> old = ended.subList(0, Math.max(0, ended.size() - keep));
+                try (ProgressBar bar = progress("Archiving", old.size() + 1L)) {
+                    for (Ended auction : old) {
+                        moved.add(new Moved(auction.name(), auction.id(), store.archive(auction, folder)));
+                        bar.step();
+                    }
+                    store.compact();
+                    bar.step();
+                }
+            }
+            print(moved, out -> {
+                moved.forEach(one -> out.println(one.name() + " is now in " + one.file()));
+                if (moved.isEmpty()) {
+                    out.println("Nothing to move: the store has no more than " + keep + " ended auctions.");
+                }
+            });
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "unarchive",
+            description = "Put archived auctions back, so that they can be read and audited. Stop the process first.",
+            footer = "  gavel validator unarchive /etc/gavel/validator-0.json /mnt/archive/2027-01-05-*.zip")
+    static final class MoveIn extends Action {
+        @Mixin
+        private ConfigParameter config;
+
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = "What 'archive' wrote.")
+        private List<Path> files;
+
+        @Override
+        protected Exit run() throws IOException {
+            List<Moved> moved = new ArrayList<>();
+            try (Maintenance store = new Maintenance(config.read());
+                    ProgressBar bar = progress("Restoring", files.size())) {
+                for (Path file : files) {
+                    Archive.Manifest manifest = store.restore(file);
+                    moved.add(new Moved(manifest.name(), manifest.auction(), file));
+                    bar.step();
+                }
+            }
+            print(moved, out -> moved.forEach(one -> out.println(one.name() + " is in the store")));
+            return Exit.OK;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package gavel.cli.validator;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.node.keys.KeyBackup;
+import gavel.node.keys.KeyFolder;
+import gavel.wire.Digest;
+import java.io.Console;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The key folder to and from one encrypted file. */
+final class Backups {
+    /** Where the keys now are, and the clusters whose shares are among them. */
+    record Moved(Path path, List<Digest> shares) {
+        static Moved of(Path path, KeyFolder keys) {
+            return new Moved(
+                    path,
+                    keys.shares().stream().map(share -> share.cluster().id()).toList());
+        }
+
+        void write(PrintWriter out) {
+            out.println(path + " holds the identity"
+                    + (shares.isEmpty() ? ", and no key share yet." : ", and the key share of:"));
+            shares.forEach(cluster -> out.println("  cluster " + cluster));
+        }
+    }
+
+    private Backups() {}
+
+    static final class Passphrase {
+        @Option(
+                names = "--passphrase-file",
+                paramLabel = "FILE",
+                description = "Take the passphrase from this file's first line, instead of asking for it.")
+        private Path file;
+
+        @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
+        char[] read(boolean twice) throws IOException {
+            if (file != null) {
+                return Files.readString(file).lines().findFirst().orElse("").toCharArray();
+            }
+            Console console = System.console();
+            if (console == null) {
+                throw new IllegalArgumentException("there is no terminal to ask at; give --passphrase-file");
+            }
+            char[] passphrase = Objects.requireNonNullElse(console.readPassword("Passphrase: "), new char[0]);
+            if (twice && !Arrays.equals(passphrase, console.readPassword("Again: "))) {
+                throw new IllegalArgumentException("the two passphrases differ");
+            }
+            return passphrase;
+        }
+    }
+
+    @Command(
+            name = "backup",
+            description = "Write the identity and every key share to one file, encrypted under a passphrase.",
+            footer = "  gavel validator backup /etc/gavel/validator-0.json --out /mnt/safe/gavel-keys.json")
+    static final class Save extends Action {
+        @Mixin
+        private ConfigParameter config;
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "A file that does not exist yet.")
+        private Path out;
+
+        @Mixin
+        private Passphrase passphrase;
+
+        @Override
+        protected Exit run() throws IOException {
+            KeyFolder keys = KeyFolder.open(config.read().keys());
+            KeyBackup.FORMAT.write(out, KeyBackup.of(keys, passphrase.read(true)));
+            Moved moved = Moved.of(out, keys);
+            print(moved, moved::write);
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Put a backup's keys into a key folder. It writes over nothing.",
+            footer = "  gavel validator restore /mnt/safe/gavel-keys.json --keys /etc/gavel/keys")
+    static final class Restore extends Action {
+        @Parameters(paramLabel = "BACKUP", description = "What 'backup' wrote.")
+        private Path backup;
+
+        @Option(names = "--keys", required = true, paramLabel = "FOLDER", description = "The key folder.")
+        private Path keys;
+
+        @Mixin
+        private Passphrase passphrase;
+
+        @Override
+        protected Exit run() throws IOException {
+            Moved moved = Moved.of(keys, KeyBackup.FORMAT.read(backup).restore(keys, passphrase.read(false)));
+            print(moved, moved::write);
+            return Exit.OK;
+        }
+    }
+}

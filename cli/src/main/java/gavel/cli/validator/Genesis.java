@@ -1,0 +1,42 @@
+package gavel.cli.validator;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
+import gavel.node.watch.Probe;
+import gavel.protocol.file.ClusterFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "genesis",
+        description = {
+            "Prepare the data folder of a shard other than 0 for its first start. The ceremony does this for shard 0.",
+            "Never use it after losing a disk: just run the process, and it refills."
+        },
+        footer = "  gavel validator genesis /etc/gavel/validator-1.json")
+final class Genesis extends Action {
+    record Done(boolean written) {}
+
+    @Mixin
+    private ConfigParameter configFile;
+
+    @Override
+    protected Exit run() {
+        NodeConfig config = configFile.read();
+        // If the shard has begun, this may be a lost disk whose key folder was lost with it. Refilling is right for
+        // both.
+        boolean begun = Probe.shard(ClusterFile.read(config.cluster()), config.shard()).stream()
+                .anyMatch(probe ->
+                        probe instanceof Probe.Answered peer && peer.health().active());
+        boolean written = !begun && Node.genesis(config);
+        print(
+                new Done(written),
+                out -> out.println(
+                        written
+                                ? config.data() + " is ready for its first start."
+                                : "Nothing to do: this shard has begun. Run the process, and it fetches what it lacks."));
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,192 @@
+package gavel.node.store;
+
+import gavel.core.Table;
+import gavel.core.Validator;
+import gavel.node.store.Database.Change;
+import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
+import gavel.wire.Digest;
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Moves an ended auction's bids, shares and rows between a store and a zip file, which has one entry for each key and
+ * then a manifest. The listing and the result stay, so the process still serves them. The process must be stopped.
+ */
+public final class Archive {
+    private static final FileFormat<Manifest> MANIFEST = new FileFormat<>("archive", 1, Manifest.class, false);
+    private static final String MANIFEST_ENTRY = "manifest.json";
+    private static final Set<String> STAYING = Set.of("log-listing", "result", Validator.ARCHIVED.name());
+    /** Names the auction that is half way back, if any. */
+    private static final byte[] RETURNING_KEY = "returning".getBytes(StandardCharsets.US_ASCII);
+
+    private static final int MAX_VALUE_BYTES = 256 << 20;
+    private static final int WRITE_BYTES = 4 << 20;
+
+    public record Manifest(DataFolder.Owner owner, Digest auction, String name, long entries) {}
+
+    private final Database database;
+    private final DataFolder.Owner owner;
+
+    public Archive(Database database, DataFolder.Owner owner) {
+        this.database = database;
+        this.owner = owner;
+    }
+
+    public boolean holds(Digest auction) {
+        return database.get(Validator.ARCHIVED.key(auction)).isPresent();
+    }
+
+    /** Deletes nothing until the file is durable and has been read back. */
+    public Manifest moveOut(Digest auction, String name, Path file) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".part");
+        // A file that is there already is what a crash before the deletion left, or an earlier move.
+        if (Files.exists(file)) {
+            Manifest earlier = read(file, (_, _) -> {});
+            if (!earlier.owner().equals(owner) || !earlier.auction().equals(auction)) {
+                throw new FileAlreadyExistsException(file.toString());
+            }
+        }
+        DurableFiles.writeSecret(draft, new byte[0]);
+        try {
+            write(auction, name, draft);
+            DurableFiles.sync(draft);
+            Manifest manifest = read(draft, (_, _) -> {});
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(DurableFiles.parent(file));
+            List<Change> changes = deletions(auction);
+            changes.add(new Database.Put(Validator.ARCHIVED.key(auction), Wire.encode(true)));
+            database.write(changes, true);
+            return manifest;
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    /** Checks the whole file before it writes any of it. The file stays. */
+    public Manifest moveIn(Path file) throws IOException {
+        Manifest manifest = read(file, (_, _) -> {});
+        if (!manifest.owner().equals(owner)) {
+            throw new IllegalArgumentException(
+                    "%s is the archive of %s, and this is %s".formatted(file, manifest.owner(), owner));
+        }
+        if (!holds(manifest.auction())) {
+            return manifest;
+        }
+        List<Change> changes = new ArrayList<>(
+                List.of(new Database.Put(RETURNING_KEY, manifest.auction().bytes())));
+        long[] bytes = {0};
+        read(file, (key, value) -> {
+            changes.add(new Database.Put(key, value));
+            bytes[0] += key.length + value.length;
+            if (bytes[0] >= WRITE_BYTES) {
+                database.write(changes, false);
+                changes.clear();
+                bytes[0] = 0;
+            }
+        });
+        changes.add(new Database.Delete(Validator.ARCHIVED.key(manifest.auction())));
+        changes.add(new Database.Delete(RETURNING_KEY));
+        database.write(changes, true);
+        return manifest;
+    }
+
+    /** Part of an auction's rows would pass for all of them, so a move back that was cut short is undone. */
+    void undoPartialReturn() {
+        database.get(RETURNING_KEY).ifPresent(auction -> {
+            List<Change> changes = deletions(Digest.fromBytes(auction));
+            changes.add(new Database.Delete(RETURNING_KEY));
+            database.write(changes, true);
+        });
+    }
+
+    private void write(Digest auction, String name, Path file) throws IOException {
+        try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 20))) {
+            zip.setLevel(Deflater.NO_COMPRESSION);
+            long[] entries = {0};
+            for (byte[] prefix : prefixes(auction)) {
+                database.scan(prefix, (key, value) -> {
+                    add(zip, HexFormat.of().formatHex(key), value);
+                    entries[0]++;
+                });
+            }
+            add(zip, MANIFEST_ENTRY, MANIFEST.encode(new Manifest(owner, auction, name, entries[0])));
+        }
+    }
+
+    private static void add(ZipOutputStream zip, String name, byte[] content) {
+        try {
+            zip.putNextEntry(new ZipEntry(name));
+            zip.write(content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Manifest read(Path file, BiConsumer<byte[], byte[]> visitor) throws IOException {
+        try (var zip = new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 20))) {
+            long entries = 0;
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                byte[] content = zip.readNBytes(MAX_VALUE_BYTES);
+                if (entry.getName().equals(MANIFEST_ENTRY)) {
+                    Manifest manifest = MANIFEST.decode(content, file.toString());
+                    if (manifest.entries() == entries) {
+                        return manifest;
+                    }
+                } else if (entry.getName().matches("00([0-9a-f]{2}){36,256}") && zip.read() < 0) {
+                    visitor.accept(HexFormat.of().parseHex(entry.getName()), content);
+                    entries++;
+                    continue;
+                }
+                break;
+            }
+            throw new MalformedException(file + " is not a whole gavel archive");
+        } catch (ZipException | EOFException e) {
+            throw new MalformedException(file + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    private List<Change> deletions(Digest auction) {
+        return new ArrayList<>(
+                prefixes(auction).stream().map(Database.Delete::new).toList());
+    }
+
+    /** An auction's tables all have its id as their first part, so the tables need not be listed here. */
+    private List<byte[]> prefixes(Digest auction) {
+        List<byte[]> prefixes = new ArrayList<>();
+        Optional<byte[]> key = database.firstKey(new byte[0]);
+        while (key.isPresent() && key.get()[0] == 0) {
+            byte[] table = Arrays.copyOf(
+                    key.get(), Integer.BYTES + ByteBuffer.wrap(key.get()).getInt());
+            String name = Wire.decode(String.class, table);
+            if (!STAYING.contains(name)) {
+                prefixes.add(new Table<>(name, byte[].class).key(auction));
+            }
+            key = database.firstKey(Database.end(table));
+        }
+        return prefixes;
+    }
+}

@@ -1,0 +1,224 @@
+package gavel.node.watch;
+
+import gavel.core.Peer;
+import gavel.node.NodeConfig;
+import gavel.node.Release;
+import gavel.node.keys.KeyFolder;
+import gavel.node.net.Greeting;
+import gavel.node.watch.Finding.Level;
+import gavel.protocol.Cluster;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks one process from outside, whether or not it is running. It changes nothing. */
+public final class Doctor {
+    private static final long GIB = 1L << 30;
+    /** About what five standard days take. */
+    private static final long LOW_DISK_BYTES = 5 * GIB;
+
+    private static final Duration SLOW_SYNC = Duration.ofMillis(20);
+    private static final Duration EXPIRING = Duration.ofDays(30);
+
+    private final NodeConfig config;
+    private final Cluster cluster;
+    private final KeyFolder keys;
+    private final Peer self;
+    private final List<Finding> findings = new ArrayList<>();
+
+    private interface Check {
+        void run() throws IOException;
+    }
+
+    private Doctor(NodeConfig config) {
+        this.config = config;
+        this.cluster = ClusterFile.read(config.cluster());
+        this.keys = KeyFolder.open(config.keys());
+        this.self = config.peerIn(cluster, keys);
+    }
+
+    public static List<Finding> examine(NodeConfig config) {
+        Doctor doctor = new Doctor(config);
+        doctor.attempt("share", doctor::checkShare);
+        doctor.attempt("certificate", doctor::checkCertificate);
+        doctor.attempt("disk", doctor::checkDisk);
+        List<Probe> all = Probe.shard(doctor.cluster, config.shard());
+        Probe own = all.get(doctor.self.validator() - 1);
+        List<Probe> others = all.stream().filter(probe -> !probe.equals(own)).toList();
+        doctor.checkProcess(own);
+        doctor.checkPeers(own, others);
+        doctor.checkClock(others);
+        doctor.checkVersions(all);
+        return List.copyOf(doctor.findings);
+    }
+
+    private void attempt(String check, Check body) {
+        try {
+            body.run();
+        } catch (IOException | UncheckedIOException e) {
+            find(check, Level.FAIL, "%s", e);
+        } catch (IllegalArgumentException e) {
+            find(check, Level.FAIL, "%s", String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void checkShare() throws IOException {
+        keys.share(cluster);
+        try (Stream<Path> files = Files.list(keys.path())) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
+                        .endsWith("------")) {
+                    find("share", Level.FAIL, "others can use %s; run chmod 600 on it", file);
+                    return;
+                }
+            }
+        }
+        find("share", Level.OK, "it is share %d of the key of cluster %s", self.validator(), cluster.id());
+    }
+
+    private void checkCertificate() {
+        keys.tls().key();
+        Instant end = keys.tls().x509().getNotAfter().toInstant();
+        boolean expiring = end.isBefore(Instant.now().plus(EXPIRING));
+        find(
+                "certificate",
+                expiring ? Level.WARN : Level.OK,
+                "its key is the pinned one; browsers take it until %s",
+                end);
+    }
+
+    private void checkDisk() throws IOException {
+        if (!Files.isDirectory(config.data())) {
+            find("disk", Level.WARN, "%s does not exist; the process will refill it from its peers", config.data());
+            return;
+        }
+        long free = Files.getFileStore(config.data()).getUsableSpace();
+        long[] tookNs = new long[9];
+        Path probe = Files.createTempFile(config.data(), "doctor", ".tmp");
+        try {
+            for (int i = 0; i < tookNs.length; i++) {
+                long startNs = System.nanoTime();
+                Files.write(probe, new byte[4096 * (i + 1)]);
+                DurableFiles.sync(probe);
+                tookNs[i] = System.nanoTime() - startNs;
+            }
+        } finally {
+            Files.delete(probe);
+        }
+        Arrays.sort(tookNs);
+        long syncNs = tookNs[tookNs.length / 2];
+        Level level =
+                free < GIB ? Level.FAIL : free < LOW_DISK_BYTES || syncNs > SLOW_SYNC.toNanos() ? Level.WARN : Level.OK;
+        find("disk", level, "%.1f GiB are free, and a synced write takes %.1f ms", (double) free / GIB, syncNs / 1e6);
+    }
+
+    private void checkProcess(Probe own) {
+        if (!(own instanceof Probe.Answered(var _, Health health, var _))) {
+            find("process", Level.FAIL, "it does not answer: %s", describe(own));
+        } else if (!health.active()) {
+            find("process", Level.FAIL, "it is recovering, which needs %d others to be up", cluster.quorum() - 1);
+        } else if (health.refilling()) {
+            find("process", Level.WARN, "it is refilling an empty disk");
+        } else {
+            find("process", Level.OK, "it is voting, at log height %d", health.logHeight());
+        }
+    }
+
+    private void checkPeers(Probe own, List<Probe> others) {
+        long voting = answered(others).filter(peer -> peer.health().ready()).count();
+        List<Probe> silent =
+                others.stream().filter(Probe.Silent.class::isInstance).toList();
+        boolean enough = voting + 1 >= cluster.quorum();
+        find(
+                "peers",
+                !enough ? Level.FAIL : voting < others.size() ? Level.WARN : Level.OK,
+                "%d of %d others are ready, so stopping this one %s",
+                voting,
+                others.size(),
+                voting >= cluster.quorum() ? "leaves a quorum" : "leaves no quorum");
+        silent.forEach(peer -> find("peers", Level.WARN, "%s does not answer: %s", name(peer), describe(peer)));
+        if (own instanceof Probe.Answered(var _, Health health, var _)) {
+            String cutOff =
+                    names(others, peer -> !hears(health, peer.validator()) || !hears(peer.health(), self.validator()));
+            if (!cutOff.isEmpty()) {
+                find(
+                        "peers",
+                        Level.WARN,
+                        "the peer ports do not connect this process with %s; check firewalls",
+                        cutOff);
+            }
+        }
+    }
+
+    private void checkClock(List<Probe> others) {
+        long[] aheadMs = answered(others)
+                .mapToLong(peer -> peer.ahead().toMillis())
+                .sorted()
+                .toArray();
+        if (aheadMs.length == 0) {
+            find("clock", Level.WARN, "no peer answers, so there is nothing to compare it with");
+            return;
+        }
+        long medianMs = aheadMs[aheadMs.length / 2];
+        long mostMs = Health.MAX_SKEW.toMillis();
+        find(
+                "clock",
+                Math.abs(medianMs) > mostMs ? Level.FAIL : Level.OK,
+                "it is %d ms %s the peers' median",
+                Math.abs(medianMs),
+                medianMs > 0 ? "behind" : "ahead of");
+        String strays = names(others, peer -> Math.abs(peer.ahead().toMillis() - medianMs) > mostMs);
+        if (!strays.isEmpty()) {
+            find("clock", Level.WARN, "more than %d ms from the median: %s", mostMs, strays);
+        }
+    }
+
+    private void checkVersions(List<Probe> all) {
+        String foreign = names(all, peer -> peer.health().protocol() != Greeting.PROTOCOL_VERSION);
+        String different = names(all, peer -> !peer.health().release().equals(Release.VERSION));
+        if (!foreign.isEmpty()) {
+            find("versions", Level.FAIL, "protocol %d is not spoken by %s", Greeting.PROTOCOL_VERSION, foreign);
+        } else if (!different.isEmpty()) {
+            find("versions", Level.WARN, "a release other than %s is run by %s", Release.VERSION, different);
+        } else {
+            find("versions", Level.OK, "all that answer run release %s", Release.VERSION);
+        }
+    }
+
+    private static boolean hears(Health health, int validator) {
+        return health.peers().stream().anyMatch(peer -> peer.validator() == validator && peer.alive());
+    }
+
+    private static Stream<Probe.Answered> answered(List<Probe> probes) {
+        return probes.stream().filter(Probe.Answered.class::isInstance).map(Probe.Answered.class::cast);
+    }
+
+    private static String describe(Probe probe) {
+        return probe instanceof Probe.Silent silent ? silent.problem() : "";
+    }
+
+    private String names(List<Probe> probes, Predicate<Probe.Answered> which) {
+        return answered(probes).filter(which).map(this::name).collect(Collectors.joining(", "));
+    }
+
+    private String name(Probe probe) {
+        return cluster.roster().member(probe.validator()).name();
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private void find(String check, Level level, String format, Object... values) {
+        findings.add(new Finding(check, level, format.formatted(values)));
+    }
+}
