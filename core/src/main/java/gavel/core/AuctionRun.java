@@ -89,6 +89,11 @@ final class AuctionRun {
         return auction.stage() == Stage.SETTLED;
     }
 
+    /** From the close entry on, an earlier boot may have vouched for the rows as well as the batches. */
+    boolean isRefilled() {
+        return auction.stage() == Stage.OPEN ? lanes.refilled() : tallying.finished();
+    }
+
     /** Whether a settled auction can leave memory. */
     boolean isSpent() {
         return isSettled() && self.host().monotonicNs() - unsettledAtNs > LINGER_NS;

@@ -60,6 +60,7 @@ public final class Validator {
     private @Nullable Map<Integer, Memory> inheritance;
 
     private int endedSeen;
+    private boolean refilled;
 
     /** Loads what the store holds. Nothing is sent before {@link #start}. */
     public Validator(Cluster cluster, Peer peer, SigningKey identity, KeyShare share, Host host) {
@@ -101,9 +102,12 @@ public final class Validator {
         return shares;
     }
 
-    /** Whether this process started on an empty disk and has yet to fetch all that it may have held. */
+    /**
+     * Whether this process has yet to fetch all that it may once have held: batches, results and rows. It is true
+     * after every start, since the disk may be an old one. Until it is false, no further disk should be replaced.
+     */
     public boolean refilling() {
-        return recovery.refilling();
+        return !refilled;
     }
 
     public void onMessage(Peer from, Message message) {
@@ -179,9 +183,11 @@ public final class Validator {
     private boolean beat() {
         self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active()));
         retireRuns();
-        if (self.active()
-                && recovery.refilling()
-                && runs.values().stream().allMatch(run -> run.lanes().refilled())) {
+        if (!refilled
+                && self.active()
+                && copier.isIdle()
+                && runs.values().stream().allMatch(AuctionRun::isRefilled)) {
+            refilled = true;
             recovery.refilled();
         }
         return true;

@@ -80,6 +80,11 @@ public final class ResultCopier {
         }
     }
 
+    /** Whether all that was wanted is here. */
+    public boolean isIdle() {
+        return wanted.isEmpty();
+    }
+
     public void onMessage(Peer from, ResultMessage message) {
         switch (message) {
             case ResultMessage.WantsResult(Digest auction) ->

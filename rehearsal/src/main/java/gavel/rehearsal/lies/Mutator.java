@@ -75,7 +75,7 @@ public final class Mutator {
     }
 
     private Object changeComponent(Object record) {
-        Object[] values = Records.values(record);
+        Object[] values = Records.parts(record);
         if (values.length == 0) {
             return record;
         }

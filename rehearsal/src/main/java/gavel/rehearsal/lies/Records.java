@@ -52,13 +52,7 @@ public final class Records {
         if (type.isInstance(whole)) {
             return change.apply(type.cast(whole));
         }
-        Object[] parts = switch (whole) {
-            case Fixed _ -> new Object[0];
-            case Optional<?> optional -> optional.stream().toArray();
-            case List<?> list -> list.toArray();
-            case Record record -> values(record);
-            default -> new Object[0];
-        };
+        Object[] parts = parts(whole);
         boolean changed = false;
         for (int i = 0; i < parts.length; i++) {
             Object before = parts[i];
@@ -75,7 +69,18 @@ public final class Records {
         };
     }
 
-    public static Object[] values(Object record) {
+    /** A record's components, or a container's elements. Any other value has none. */
+    public static Object[] parts(Object whole) {
+        return switch (whole) {
+            case Fixed _ -> new Object[0];
+            case Optional<?> optional -> optional.stream().toArray();
+            case List<?> list -> list.toArray();
+            case Record record -> values(record);
+            default -> new Object[0];
+        };
+    }
+
+    private static Object[] values(Object record) {
         RecordComponent[] components = COMPONENTS.get(record.getClass());
         Object[] values = new Object[components.length];
         try {

@@ -32,7 +32,11 @@ final class Faults {
         REPLACE_ALL_DISKS,
         FILL_DISK,
         SKEW,
-        SET_BACK
+        SET_BACK;
+
+        boolean losesDisks() {
+            return this == WIPE || this == ROLL_BACK || this == REPLACE_ALL_DISKS;
+        }
     }
 
     private static final List<Class<?>> MESSAGES = Records.members(Message.class);
@@ -54,6 +58,7 @@ final class Faults {
         this.dice = dice;
     }
 
+    /** A lost disk counts only if the fault model had room for it. */
     int count() {
         return count;
     }
@@ -75,8 +80,8 @@ final class Faults {
         if (over) {
             return;
         }
-        count++;
-        List<Machine> victims = kind == Kind.POWER_CUT ? fleet.all() : around(target);
+        count += kind.losesDisks() ? 0 : 1;
+        List<Machine> victims = kind == Kind.POWER_CUT || kind == Kind.SET_BACK ? fleet.all() : around(target);
         long forNs = dice.spanNs(30, 5000);
         agenda.tell(() -> "FAULT " + kind + " of " + victims + " for " + forNs / MS + " ms");
         switch (kind) {
@@ -91,7 +96,7 @@ final class Faults {
                 replaceInTurn(dice.some(fleet.inShard(target.peer().shard()), Integer.MAX_VALUE));
             case FILL_DISK -> apply(victims, Machine::fillDisk, forNs, Machine::makeRoom);
             case SKEW -> victims.forEach(machine -> setClock(machine, skewNs(victims.size())));
-            case SET_BACK -> fleet.all().forEach(machine -> setClock(machine, -forNs / 2));
+            case SET_BACK -> victims.forEach(machine -> machine.setClock(-forNs / 2));
         }
     }
 
@@ -166,6 +171,7 @@ final class Faults {
                 machine, empty ? machine.disk().blank() : dice.pick(copies).copy())) {
             return false;
         }
+        count++;
         agenda.tell(() -> machine + " gets an " + (empty ? "empty" : "old") + " disk");
         later(downNs / 4, machine::start);
         return true;

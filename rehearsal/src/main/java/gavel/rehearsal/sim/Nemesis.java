@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Chooses when faults strike. Some come at set times around a close. Others lie in wait for the n-th message of some
@@ -57,7 +58,11 @@ final class Nemesis implements Network.Tap {
         this.dice = dice;
         this.faults = new Faults(size, fleet, network, agenda, dice.fork());
         // A day with a few kinds of fault, often repeated, goes deeper than one with a little of everything.
-        this.kinds = dice.some(List.of(Kind.values()), dice.between(2, Kind.values().length));
+        List<Kind> possible = Stream.of(Kind.values())
+                .filter(kind ->
+                        !kind.losesDisks() || size.tolerated() > plot.lies().size())
+                .toList();
+        this.kinds = dice.some(possible, dice.between(2, possible.size()));
         network.tap(this);
         splitTwins();
     }
