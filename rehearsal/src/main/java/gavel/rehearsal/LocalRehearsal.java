@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A whole rehearsal on this machine. */
 public final class LocalRehearsal {
@@ -57,7 +58,7 @@ public final class LocalRehearsal {
                             .formatted(plan.workload().day().validators()));
                     return day(plan, supervisor, out, progress);
                 } finally {
-                    supervisor.copyLogs(out.resolve("logs"));
+                    supervisor.copyLogs(out.resolve("logs"), Integer.MAX_VALUE);
                 }
             }
         }
@@ -71,7 +72,15 @@ public final class LocalRehearsal {
             load.connect();
             Listing listing = parts.list(Optional.empty());
             DayClock clock = new DayClock(listing.closeNs());
-            FaultPlan faults = parts.faults(clock, Long.MAX_VALUE);
+            List<Integer> everyone = IntStream.rangeClosed(
+                            1, plan.workload().day().validators())
+                    .boxed()
+                    .toList();
+            FaultPlan faults = new FaultPlan(
+                    plan.workload(),
+                    clock,
+                    Long.MAX_VALUE,
+                    () -> parts.observer().leader(everyone));
             DayRecord record = parts.replay(
                     load,
                     listing,

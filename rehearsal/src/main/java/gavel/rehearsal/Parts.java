@@ -44,6 +44,9 @@ public final class Parts implements AutoCloseable {
 
     private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
 
+    /** The whole log stays beside the data. */
+    private static final int REPORTED_LOG_BYTES = 32 << 10;
+
     private final Plan plan;
     private final Cluster cluster;
     private final Traders traders;
@@ -86,7 +89,7 @@ public final class Parts implements AutoCloseable {
             supervisor.await(
                     "the listing", () -> observer.closeNsAt(own, AUCTION).isPresent());
             DayClock clock = new DayClock(observer.closeNsAt(own, AUCTION).orElseThrow());
-            FaultPlan faults = faults(clock, day.opensMs());
+            FaultPlan faults = faults(clock, own.validator());
             Future<?> replayed = supervisor.follow(day, faults, clock);
             clock.sleepUntilMs(0);
             while (true) {
@@ -96,7 +99,7 @@ public final class Parts implements AutoCloseable {
                 }
                 JsonFiles.write(
                         out.resolve("host-" + host + ".json"), new HostReport(faults.resolved(), supervisor.usage()));
-                supervisor.copyLogs(out.resolve("logs"));
+                supervisor.copyLogs(out.resolve("logs"), REPORTED_LOG_BYTES);
             }
         }
     }
@@ -137,7 +140,7 @@ public final class Parts implements AutoCloseable {
                     "the listing", () -> observer.closeNsAt(asked, AUCTION).isPresent());
             Listing listing = listing(observer.closeNsAt(asked, AUCTION).orElseThrow());
             DayClock clock = new DayClock(listing.closeNs());
-            FaultPlan faults = faults(clock, plan.workload().day().opensMs());
+            FaultPlan faults = faults(clock, asked.validator());
             DayRecord record = replay(load, listing, clock, faults, CompletableFuture.completedFuture(null));
             if (recordDir.isPresent()) {
                 record.write(recordDir.get());
@@ -198,10 +201,6 @@ public final class Parts implements AutoCloseable {
                 plan.workload(), cluster, traders, index, count, plan.settings().ownConnections());
     }
 
-    FaultPlan faults(DayClock clock, long latestLookMs) {
-        return new FaultPlan(plan.workload(), clock, latestLookMs, observer::leader);
-    }
-
     DayRecord replay(LoadHost load, Listing listing, DayClock clock, FaultPlan faults, Future<?> faultsDone)
             throws Exception {
         return load.run(observer, plan.cluster().exchange(), listing, clock, () -> {
@@ -223,6 +222,12 @@ public final class Parts implements AutoCloseable {
                         timeline,
                         cluster.shards(),
                         plan.settings().clockSlackMs()));
+    }
+
+    /** Every host must find the same leader, so all look before any fault, and each asks only one validator. */
+    private FaultPlan faults(DayClock clock, int asked) {
+        return new FaultPlan(
+                plan.workload(), clock, plan.workload().day().opensMs(), () -> observer.leader(List.of(asked)));
     }
 
     private Listing listing(long closeNs) {

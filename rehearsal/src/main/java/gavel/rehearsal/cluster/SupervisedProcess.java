@@ -108,10 +108,11 @@ final class SupervisedProcess {
         }
     }
 
-    /** Stops or wakes a slow process. Each validator has its own phase, as separate slow machines would. */
-    synchronized void throttle(long nowMs) {
+    /** Stops or wakes the process, and says whether it is slow. Each validator has its own phase. */
+    synchronized boolean throttle(long nowMs) {
         long phaseMs = Math.floorMod(nowMs + 37L * folder.peer().validator(), SLOW_PERIOD_MS);
         setStopped(paused || phaseMs * 100 >= runPercent * SLOW_PERIOD_MS);
+        return runPercent < 100;
     }
 
     synchronized long cpuMs() {

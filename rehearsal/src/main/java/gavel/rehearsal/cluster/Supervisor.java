@@ -10,8 +10,8 @@ import gavel.rehearsal.workload.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -99,15 +99,16 @@ public final class Supervisor implements AutoCloseable {
                 .toList();
     }
 
-    /** Copies every process's log into {@code dir}. */
-    public void copyLogs(Path dir) throws IOException {
+    /** Copies the end of every process's log into {@code dir}. */
+    public void copyLogs(Path dir, int maxBytes) throws IOException {
         Files.createDirectories(dir);
         for (SupervisedProcess process : processes) {
             ProcessFolder folder = process.folder();
             String name = "validator-" + folder.peer().validator() + "-shard-"
                     + folder.peer().shard() + ".log";
             if (Files.exists(folder.log())) {
-                Files.copy(folder.log(), dir.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+                byte[] log = Files.readAllBytes(folder.log());
+                Files.write(dir.resolve(name), Arrays.copyOfRange(log, Math.max(0, log.length - maxBytes), log.length));
             }
         }
     }
@@ -145,8 +146,7 @@ public final class Supervisor implements AutoCloseable {
 
     private static @Nullable Void throttle(SupervisedProcess process, DayClock clock) throws InterruptedException {
         while (true) {
-            process.throttle(clock.nowMs());
-            Thread.sleep(THROTTLE_TICK_MS);
+            Thread.sleep(process.throttle(clock.nowMs()) ? THROTTLE_TICK_MS : SAMPLE_MS);
         }
     }
 

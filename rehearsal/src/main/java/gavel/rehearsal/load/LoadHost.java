@@ -3,6 +3,7 @@ package gavel.rehearsal.load;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Network;
+import gavel.crypto.group.Group;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -45,6 +46,7 @@ public final class LoadHost implements AutoCloseable {
 
     /** Takes slice {@code index} of {@code count}, counted from 0. */
     public LoadHost(Workload workload, Cluster cluster, Traders traders, int index, int count, boolean ownConnections) {
+        Group.warmUp();
         this.traders = traders;
         this.index = index;
         this.count = count;

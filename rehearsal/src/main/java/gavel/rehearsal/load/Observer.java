@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /** A client of the cluster that sends no bids, with the blocking calls that setting up a day needs. */
 public final class Observer implements AutoCloseable {
-    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(2);
+    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(5);
     private static final Duration ORDER_WITHIN = Duration.ofMinutes(2);
     private static final int ACCOUNTS_PER_ORDER = 10_000;
 
@@ -67,15 +67,14 @@ public final class Observer implements AutoCloseable {
         return true;
     }
 
-    /** The first validator that half of the cluster names as the log's leader, or failing that the most named. */
-    public int leader() {
-        int size = client.cluster().size();
+    /** The log's leader, by the word of most of some validators. It does not wait for the rest. */
+    public int leader(List<Integer> validators) {
         Map<Integer, Integer> named = new ConcurrentHashMap<>();
         CompletableFuture<Void> agreed = new CompletableFuture<>();
-        CompletableFuture<?>[] asked = IntStream.rangeClosed(1, size)
-                .mapToObj(validator -> status(new Peer(validator, 0)).thenAccept(status -> {
+        CompletableFuture<?>[] asked = validators.stream()
+                .map(validator -> status(new Peer(validator, 0)).thenAccept(status -> {
                     int leader = status.map(Status::leader).orElse(0);
-                    if (leader != 0 && 2 * named.merge(leader, 1, Integer::sum) > size) {
+                    if (leader != 0 && 2 * named.merge(leader, 1, Integer::sum) > validators.size()) {
                         agreed.complete(null);
                     }
                 }))

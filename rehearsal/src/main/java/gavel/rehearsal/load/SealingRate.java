@@ -1,5 +1,6 @@
 package gavel.rehearsal.load;
 
+import gavel.crypto.group.Group;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
@@ -20,6 +21,7 @@ public final class SealingRate {
     private SealingRate() {}
 
     public static double measure(Cluster cluster) {
+        Group.warmUp();
         Sealer sealer = new Sealer(cluster, Digest.ZERO);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(new SecureRandom()), 0);
         List<Sealer.Draft> drafts =
