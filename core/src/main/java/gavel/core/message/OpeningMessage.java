@@ -1,17 +1,22 @@
 package gavel.core.message;
 
+import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.Roster;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Form;
+import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
 import java.util.List;
 
 /**
  * One auction's opening, inside a shard. A chunk takes two rounds, both led by its opener: {@link Ask} and {@link
- * Shared}, then {@link Propose} and {@link Confirm}. {@link Proved} announces the outcome.
+ * Shared}, then {@link Propose} and {@link Confirm}. {@link Proved} announces the outcome. When every chunk is through,
+ * {@link Held} leads to the unlock, {@link Release} opens the blinds, and {@link Keys} divides the last of the work.
  */
 public sealed interface OpeningMessage extends Message {
     Digest auction();
@@ -20,49 +25,53 @@ public sealed interface OpeningMessage extends Message {
     sealed interface OfChunk extends OpeningMessage {
         ChunkId chunk();
 
+        Form form();
+
         @Override
         default boolean bulk() {
             return true;
         }
     }
 
-    /** An opener asks for shares, to be sent as soon as the rules allow. */
+    /**
+     * An opener asks for shares, to be sent as soon as the rules allow.
+     *
+     * @param form of the combination that it means to make. It can make a plain one of blinded shares
+     */
     @Tag(90)
-    record Ask(Digest auction, ChunkId chunk) implements OfChunk {}
+    record Ask(Digest auction, ChunkId chunk, Form form) implements OfChunk {}
 
     /** The sender's shares. They need no proof yet: its confirmation will be one. */
     @Tag(91)
-    record Shared(Digest auction, ChunkId chunk, Elements shares) implements OfChunk {
+    record Shared(Digest auction, ChunkId chunk, Form form, Elements shares) implements OfChunk {
         public Shared {
-            requireChunk(shares);
+            ChunkId.requireFits(shares);
         }
     }
 
     /** A quorum's shares as the opener combined them, not yet proved. */
     @Tag(92)
-    record Propose(Digest auction, ChunkId chunk, Elements elements) implements OfChunk {
+    record Propose(Digest auction, ChunkId chunk, Form form, Claim claim) implements OfChunk {
         public Propose {
-            requireChunk(elements);
+            ChunkId.requireFits(claim.elements());
         }
     }
 
-    /** The sender's proved share of the fold of the proposal whose elements have this digest. */
+    /** The sender's proved share of the fold of the claim that has this digest. */
     @Tag(93)
-    record Confirm(Digest auction, ChunkId chunk, Digest proposal, ShareProof proof) implements OfChunk {}
+    record Confirm(Digest auction, ChunkId chunk, Form form, Digest claim, ShareProof proof) implements OfChunk {}
 
-    /** The proofs that make a {@link Combination} of the proposal whose elements have this digest. */
+    /** The proofs that make a {@link Combination} of the proposed claim that has this digest. */
     @Tag(94)
-    record Proved(Digest auction, ChunkId chunk, Digest proposal, List<ShareProof> proofs) implements OfChunk {
+    record Proved(Digest auction, ChunkId chunk, Form form, Digest claim, List<ShareProof> proofs) implements OfChunk {
         public Proved {
-            if (proofs.size() > Roster.MAX_VALIDATORS) {
-                throw new IllegalArgumentException("no quorum has " + proofs.size() + " proofs");
-            }
+            requireValidators(proofs.size());
         }
     }
 
     /** Asks for a chunk's combination, if the receiver has one. */
     @Tag(95)
-    record Want(Digest auction, ChunkId chunk) implements OfChunk {}
+    record Want(Digest auction, ChunkId chunk) implements OpeningMessage {}
 
     @Tag(96)
     record Whole(Digest auction, Combination combination) implements OfChunk {
@@ -70,11 +79,45 @@ public sealed interface OpeningMessage extends Message {
         public ChunkId chunk() {
             return combination.chunk();
         }
+
+        @Override
+        public Form form() {
+            return combination.form();
+        }
     }
 
-    private static void requireChunk(Elements elements) {
-        if (elements.size() > ChunkId.MAX_SIZE) {
-            throw new IllegalArgumentException("no chunk has " + elements);
+    /** The sender has a verified combination of every chunk of the cut on its disk. */
+    @Tag(97)
+    record Held(Digest auction, Vote vote) implements OpeningMessage {}
+
+    /** Plain shares of every blind: the sender's own, or a whole quorum's for one who asks late. */
+    @Tag(98)
+    record Release(Digest auction, List<ProvedShares> releases) implements OpeningMessage {
+        public Release {
+            requireValidators(releases.size());
+            releases.forEach(release -> requireValidators(release.shares().size()));
+        }
+    }
+
+    @Tag(99)
+    record WantRelease(Digest auction) implements OpeningMessage {}
+
+    /** K for each ciphertext of a chunk. It needs no proof: the receiver checks it against its own W. */
+    @Tag(100)
+    record Keys(Digest auction, ChunkId chunk, Elements keys) implements OfChunk {
+        public Keys {
+            ChunkId.requireFits(keys);
+        }
+
+        @Override
+        public Form form() {
+            return Form.PLAIN;
+        }
+    }
+
+    private static void requireValidators(int count) {
+        if (count > Roster.MAX_VALIDATORS) {
+            throw new IllegalArgumentException("no cluster has " + count + " validators");
         }
     }
 }

@@ -12,12 +12,14 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Form;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,7 +43,8 @@ final class Attempt {
 
     private static final long NEVER = Long.MAX_VALUE / 2;
 
-    final ChunkState state;
+    private final ChunkState state;
+    private final Form form;
     private final Parts parts;
     private final Self self;
     private final long[] suspectUntilNs;
@@ -63,10 +66,16 @@ final class Attempt {
         this.parts = parts;
         this.self = parts.self();
         this.state = state;
+        this.form = parts.blinds().form();
         this.suspectUntilNs = suspectUntilNs;
         this.review = review;
         beginRound(null);
-        self.broadcast(new Ask(parts.auction(), state.id));
+        self.broadcast(new Ask(parts.auction(), state.id, form));
+    }
+
+    /** Whether its chunk has a combination, or the blinds have opened since it began. */
+    boolean isOver() {
+        return state.held || form != parts.blinds().form();
     }
 
     void onShared(int sender, Shared shared) {
@@ -76,7 +85,8 @@ final class Attempt {
 
     void onConfirm(int sender, Confirm confirm) {
         if (proposal != null
-                && confirm.proposal().equals(proposal.digest())
+                && confirm.form() == form
+                && confirm.claim().equals(proposal.digest())
                 && confirm.proof().validator() == sender) {
             confirmations.putIfAbsent(sender, confirm.proof());
             step();
@@ -94,17 +104,17 @@ final class Attempt {
 
     private void remind(int validator) {
         if (!shares.containsKey(validator)) {
-            self.send(validator, new Ask(parts.auction(), state.id));
+            self.send(validator, new Ask(parts.auction(), state.id, form));
         }
         if (proposal != null && !confirmations.containsKey(validator)) {
             // One that holds another opener's combination confirms nothing more.
             self.send(validator, new Want(parts.auction(), state.id));
-            self.send(validator, new Propose(parts.auction(), state.id, proposal.elements()));
+            self.send(validator, new Propose(parts.auction(), state.id, form, proposal.claim()));
         }
     }
 
     private void step() {
-        if (proved || isRunning(Step.COMBINE) || isRunning(Step.JUDGE)) {
+        if (proved || isOver() || isRunning(Step.COMBINE) || isRunning(Step.JUDGE)) {
             return;
         }
         if (proposal != null && proposal.members().keySet().stream().anyMatch(parts.turns()::isLiar)) {
@@ -129,7 +139,10 @@ final class Attempt {
     /** The quorum to combine now, if there is one and waiting no longer promises a better. */
     private Optional<List<Integer>> choose() {
         long nowNs = parts.nowNs();
-        List<Integer> chosen = shares.keySet().stream()
+        List<Integer> chosen = shares.entrySet().stream()
+                .filter(entry ->
+                        parts.blinds().admit(entry.getKey(), entry.getValue().form()))
+                .map(Map.Entry::getKey)
                 .filter(validator -> !parts.turns().isLiar(validator))
                 .filter(validator -> proposal == null || confirmations.containsKey(validator))
                 .sorted(Comparator.comparing(validator -> suspectUntilNs[validator] > nowNs))
@@ -150,15 +163,23 @@ final class Attempt {
     }
 
     private Optional<Job<?>> combine() {
-        if (state.held || proved || isConfirmed() || isRunning(Step.JUDGE)) {
+        if (isOver() || proved || isConfirmed() || isRunning(Step.JUDGE)) {
             return Optional.empty();
         }
         return choose().flatMap(chosen -> {
             suspectSlowMembers();
-            SortedMap<Integer, Shared> members = new TreeMap<>(shares);
-            members.keySet().retainAll(chosen);
+            SortedMap<Integer, Proposal.Member> members = new TreeMap<>();
+            chosen.forEach(validator -> members.put(validator, member(validator)));
             return Jobs.job(() -> Proposal.combine(state.chunk.ciphertexts(), members), this::propose);
         });
+    }
+
+    private Proposal.Member member(int validator) {
+        Shared shared = Objects.requireNonNull(shares.get(validator));
+        return new Proposal.Member(
+                shared.shares(),
+                parts.blinds().toRemove(validator, shared.form()),
+                parts.blinds().shareKeys(form).apply(validator));
     }
 
     private void suspectSlowMembers() {
@@ -173,9 +194,9 @@ final class Attempt {
         switch (outcome) {
             case Proposal.Liars(List<Integer> liars) -> liars.forEach(parts.turns()::caught);
             case Proposal.Combined(Proposal made)
-            when !state.held && !isConfirmed() -> {
+            when !isOver() && !isConfirmed() -> {
                 beginRound(made);
-                self.broadcast(new Propose(parts.auction(), state.id, made.elements()));
+                self.broadcast(new Propose(parts.auction(), state.id, form, made.claim()));
             }
             case Proposal.Combined _ -> {}
         }
@@ -184,7 +205,7 @@ final class Attempt {
 
     private Optional<Job<?>> judge() {
         Proposal judged = proposal;
-        if (state.held || judged == null || !isConfirmed()) {
+        if (isOver() || judged == null || !isConfirmed()) {
             return Optional.empty();
         }
         List<ShareProof> proofs =
@@ -200,10 +221,12 @@ final class Attempt {
 
     private void announce(Proposal made, List<ShareProof> proofs) {
         proved = true;
-        self.broadcast(new Proved(parts.auction(), state.id, made.digest(), proofs));
+        self.broadcast(new Proved(parts.auction(), state.id, form, made.digest(), proofs));
         // Even a message to itself can be lost.
         parts.inbox()
-                .put(self.validator(), new Whole(parts.auction(), new Combination(state.id, made.elements(), proofs)));
+                .put(
+                        self.validator(),
+                        new Whole(parts.auction(), new Combination(state.id, form, made.claim(), proofs)));
         review.accept(state);
     }
 

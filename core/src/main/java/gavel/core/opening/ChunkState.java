@@ -1,11 +1,13 @@
 package gavel.core.opening;
 
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Shared;
-import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
+import gavel.crypto.tdh2.Unblinding;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Combination;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** How far one checked chunk has got in this process. */
 final class ChunkState {
     /** An opener's latest proposal, with the work done on it here. */
-    record Offer(Elements elements, Fold fold, Confirm confirm) {}
+    record Offer(Propose proposal, Fold fold, Confirm confirm) {}
+
+    /** A verified blinded combination that is waiting for the blinds. */
+    record Locked(Combination combination, Unblinding unblinding) {}
 
     private record Sign(int opener, Class<?> kind) {}
 
@@ -31,7 +36,10 @@ final class ChunkState {
     @Nullable
     Shared shared;
 
-    /** Whether a combination of it is being verified. */
+    @Nullable
+    Locked locked;
+
+    /** Whether a job that would finish its current stage is running. */
     boolean accepting;
 
     /** Whether a verified combination of it is held. */

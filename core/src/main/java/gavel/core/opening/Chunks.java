@@ -36,6 +36,7 @@ final class Chunks {
     private final Map<Optional<LaneId>, ChunkId> next = new HashMap<>();
     private final Map<ChunkId, ChunkState> checked = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> unheld = new LinkedHashMap<>();
+    private final Map<ChunkId, ChunkState> locked = new LinkedHashMap<>();
     private final SortedMap<ChunkId, long[]> amounts = new TreeMap<>();
     private int found;
     private boolean foundAll;
@@ -77,19 +78,46 @@ final class Chunks {
         return unheld.values();
     }
 
-    void hold(ChunkState state) {
-        state.hold();
-        unheld.remove(state.id);
+    /** The chunks that have a blinded combination and are not open yet. It is a live view. */
+    Collection<ChunkState> locked() {
+        return locked.values();
+    }
+
+    void lock(ChunkState state, ChunkState.Locked blinded) {
+        hold(state);
+        state.locked = blinded;
+        locked.put(state.id, state);
+    }
+
+    /** Throws away a combination that has a wrong blind in it. */
+    void discard(ChunkState state) {
+        state.held = false;
+        state.locked = null;
+        locked.remove(state.id);
+        unheld.put(state.id, state);
     }
 
     void open(ChunkState state, long[] cents) {
+        hold(state);
         state.shared = null;
+        state.locked = null;
+        locked.remove(state.id);
         amounts.put(state.id, cents);
+    }
+
+    /** Whether the cut is known and every chunk of it has a verified combination. */
+    boolean allHeld() {
+        return foundAll && checked.size() == found && unheld.isEmpty();
     }
 
     /** Every amount, once the cut is known and all of it is open. */
     Optional<Opened> opened() {
         return foundAll && amounts.size() == found ? Optional.of(Opened.of(amounts)) : Optional.empty();
+    }
+
+    private void hold(ChunkState state) {
+        state.hold();
+        unheld.remove(state.id);
     }
 
     /** The chunks of a lane that have become whole since this was last asked. */

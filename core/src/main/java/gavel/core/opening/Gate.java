@@ -1,17 +1,32 @@
 package gavel.core.opening;
 
 import gavel.core.Self;
+import gavel.crypto.group.Scalar;
+import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.Form;
+import gavel.protocol.opening.SealedBlinds;
 import gavel.wire.Digest;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** The one way to the key share. Every share of every kind is made here, and only when the rules allow it. */
+/**
+ * The one way to the key share. Every share of every kind is made here, and only when these rules allow it:
+ *
+ * <ul>
+ *   <li>a blinded share of a chunk, once this validator's blind is in the log;
+ *   <li>its plain shares of the blinds, once the unlock is in the log and its own clock has passed the close;
+ *   <li>a plain share of a chunk, once besides that a quorum has released the blinds.
+ * </ul>
+ */
 final class Gate {
     /** Leave to make shares of one auction's chunks. Safe for any thread. */
     static final class Permit {
@@ -24,23 +39,23 @@ final class Gate {
         }
 
         Elements shares(Chunk chunk) {
-            return keyFor(chunk).shares(chunk.ciphertexts());
+            return keyFor(chunk.auction()).shares(chunk.ciphertexts());
         }
 
         ProvedShares provedShares(Chunk chunk) {
-            return keyFor(chunk).provedShares(chunk.ciphertexts());
+            return keyFor(chunk.auction()).provedShares(chunk.ciphertexts());
         }
 
         /** Folds here, so that U is made of this chunk's ciphertexts and of nothing that the opener chose. */
-        Optional<Confirmation> confirm(Chunk chunk, Elements proposed) {
+        Optional<Confirmation> confirm(Chunk chunk, Claim claim) {
             return chunk.ciphertexts()
-                    .fold(proposed)
-                    .map(fold -> new Confirmation(fold, keyFor(chunk).prove(fold)));
+                    .fold(claim)
+                    .map(fold -> new Confirmation(fold, keyFor(chunk.auction()).prove(fold)));
         }
 
-        private KeyShare keyFor(Chunk chunk) {
-            if (!chunk.auction().equals(auction)) {
-                throw new IllegalArgumentException("a chunk of auction " + chunk.auction() + " is not of " + auction);
+        private KeyShare keyFor(Digest labelled) {
+            if (!labelled.equals(auction)) {
+                throw new IllegalArgumentException("ciphertexts of auction " + labelled + " are not of " + auction);
             }
             return key;
         }
@@ -49,13 +64,19 @@ final class Gate {
     record Confirmation(Fold fold, ShareProof proof) {}
 
     private final Self self;
-    private final KeyShare key;
     private final Auction auction;
+    private final Blinds blinds;
+    private final Scalar blind;
+    private final Permit blinded;
+    private final Permit plain;
 
-    Gate(Self self, KeyShare key, Auction auction) {
+    Gate(Self self, KeyShare key, Auction auction, Blinds blinds) {
         this.self = self;
-        this.key = key;
         this.auction = auction;
+        this.blinds = blinds;
+        this.blind = key.blind(auction.id());
+        this.blinded = new Permit(auction.id(), key.blinded(auction.id()));
+        this.plain = new Permit(auction.id(), key);
     }
 
     /** For an auction that this process has opened in full. It reads only the clock, so any thread may call it. */
@@ -63,16 +84,43 @@ final class Gate {
         return self.host().wallNs() >= finished.closeNs() ? Optional.of(new Permit(auction, key)) : Optional.empty();
     }
 
-    /** Whether the validators may be giving shares, whatever this one's clock says. */
-    boolean isSharing() {
-        return auction.closeEntry().isPresent();
+    /** Seals this validator's blind for the log. Any thread may call it. */
+    Blind sealBlind() {
+        return Blind.make(
+                self.cluster(),
+                auction.id(),
+                self.validator(),
+                blind,
+                self.identity(),
+                self.host().random());
     }
 
-    /** The clock counts as well as the log: 13 validators and one with a fast clock can write a close entry. */
-    Optional<Permit> permit() {
-        boolean due = self.active()
-                && isSharing()
+    /** The form of this validator's own shares. They are plain only if its blind missed the unlock. */
+    Form ownForm() {
+        return auction.blind(self.validator()).isPresent() ? Form.BLINDED : Form.PLAIN;
+    }
+
+    Optional<Permit> permit(Form form) {
+        return switch (form) {
+            case BLINDED ->
+                Optional.of(blinded)
+                        .filter(_ -> self.active() && ownForm() == Form.BLINDED && auction.stage() != Stage.CANCELLED);
+            case PLAIN ->
+                Optional.of(plain).filter(_ -> mayRelease() && blinds.open().isPresent());
+        };
+    }
+
+    /** The clock counts as well as the log, so that one fast clock and 13 liars' votes do not draw this share. */
+    boolean mayRelease() {
+        return self.active()
+                && auction.unlock().isPresent()
                 && self.host().wallNs() >= auction.listing().closeNs();
-        return due ? Optional.of(new Permit(auction.id(), key)) : Optional.empty();
+    }
+
+    /** The job that makes this validator's plain shares of the blinds: its whole part in opening the auction. */
+    Optional<Supplier<ProvedShares>> release(SealedBlinds sealed) {
+        return mayRelease()
+                ? Optional.of(() -> plain.keyFor(sealed.auction()).provedShares(sealed.ciphertexts()))
+                : Optional.empty();
     }
 }

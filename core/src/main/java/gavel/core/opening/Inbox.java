@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,8 +20,11 @@ final class Inbox {
     private record Key(ChunkId chunk, Class<?> kind) {}
 
     private final List<SequencedMap<Key, OfChunk>> bySender;
+    private final Predicate<OfChunk> ready;
 
-    Inbox(int validators) {
+    /** {@code ready} says which messages can be seen yet. */
+    Inbox(int validators, Predicate<OfChunk> ready) {
+        this.ready = ready;
         bySender = Stream.<SequencedMap<Key, OfChunk>>generate(LinkedHashMap::new)
                 .limit(validators)
                 .toList();
@@ -36,11 +40,21 @@ final class Inbox {
 
     <T extends OfChunk> Optional<T> peek(int sender, ChunkId chunk, Class<T> kind) {
         return Optional.ofNullable(bySender.get(sender - 1).get(new Key(chunk, kind)))
+                .filter(ready)
                 .map(kind::cast);
     }
 
     <T extends OfChunk> Optional<T> take(int sender, ChunkId chunk, Class<T> kind) {
-        return Optional.ofNullable(bySender.get(sender - 1).remove(new Key(chunk, kind)))
-                .map(kind::cast);
+        Optional<T> message = peek(sender, chunk, kind);
+        message.ifPresent(_ -> bySender.get(sender - 1).remove(new Key(chunk, kind)));
+        return message;
+    }
+
+    /** The chunks about which something from this sender is waiting. */
+    List<ChunkId> chunks(int sender) {
+        return bySender.get(sender - 1).keySet().stream()
+                .map(Key::chunk)
+                .distinct()
+                .toList();
     }
 }

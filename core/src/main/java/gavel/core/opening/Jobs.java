@@ -1,10 +1,10 @@
 package gavel.core.opening;
 
 import gavel.core.Host;
-import gavel.protocol.opening.ChunkId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * The arithmetic that is waiting for a worker. A job is prepared only when a worker is nearly free, so a validator that
  * has fallen behind skips what the others have finished without it. Each step and sender has a line of its own, with at
- * most one job for each chunk, and the lines take turns, so nobody can crowd out another.
+ * most one job for each subject, and the lines take turns, so nobody can crowd out another.
  */
 final class Jobs {
     enum Step {
@@ -23,7 +23,11 @@ final class Jobs {
         COMBINE,
         FOLD,
         JUDGE,
-        ACCEPT
+        ACCEPT,
+        BLINDS,
+        /** Goes ahead of every other line: the whole shard is waiting for it, and no peer can ask for it. */
+        UNBLIND,
+        CHECK_KEYS
     }
 
     /** {@code work} runs on a worker, and {@code then} on the core thread. */
@@ -37,16 +41,18 @@ final class Jobs {
 
     private record Line(Step step, int sender) {}
 
-    private record Key(Line line, ChunkId chunk) {}
+    private record Key(Line line, Record subject) {}
 
     private final Host host;
+    private final Line urgent;
     private final Supplier<Host.Priority> priority;
-    private final SequencedMap<Line, SequencedMap<ChunkId, Plan>> waiting = new LinkedHashMap<>();
+    private final SequencedMap<Line, SequencedMap<Record, Plan>> waiting = new LinkedHashMap<>();
     private final Set<Key> running = new HashSet<>();
     private boolean stopped;
 
-    Jobs(Host host, Supplier<Host.Priority> priority) {
+    Jobs(Host host, int self, Supplier<Host.Priority> priority) {
         this.host = host;
+        this.urgent = new Line(Step.UNBLIND, self);
         this.priority = priority;
     }
 
@@ -55,16 +61,16 @@ final class Jobs {
     }
 
     /** Does nothing if the same job is running, so a job's {@code then} must look for anything that came meanwhile. */
-    void add(Step step, int sender, ChunkId chunk, Plan plan) {
-        if (!stopped && !isRunning(step, sender, chunk)) {
+    void add(Step step, int sender, Record subject, Plan plan) {
+        if (!stopped && !isRunning(step, sender, subject)) {
             waiting.computeIfAbsent(new Line(step, sender), _ -> new LinkedHashMap<>())
-                    .put(chunk, plan);
+                    .put(subject, plan);
             startMore();
         }
     }
 
-    boolean isRunning(Step step, int sender, ChunkId chunk) {
-        return running.contains(new Key(new Line(step, sender), chunk));
+    boolean isRunning(Step step, int sender, Record subject) {
+        return running.contains(new Key(new Line(step, sender), subject));
     }
 
     /** Whether a new job would have to wait. */
@@ -80,12 +86,15 @@ final class Jobs {
 
     private void startMore() {
         while (!busy() && !waiting.isEmpty()) {
-            Map.Entry<Line, SequencedMap<ChunkId, Plan>> line = waiting.pollFirstEntry();
-            Map.Entry<ChunkId, Plan> next = line.getValue().pollFirstEntry();
-            if (!line.getValue().isEmpty()) {
-                waiting.putLast(line.getKey(), line.getValue());
+            Line line =
+                    waiting.containsKey(urgent) ? urgent : waiting.firstEntry().getKey();
+            SequencedMap<Record, Plan> plans = Objects.requireNonNull(waiting.remove(line));
+            Map.Entry<Record, Plan> next = plans.pollFirstEntry();
+            if (!plans.isEmpty()) {
+                waiting.putLast(line, plans);
             }
-            next.getValue().prepare().ifPresent(job -> start(new Key(line.getKey(), next.getKey()), job));
+
+            next.getValue().prepare().ifPresent(job -> start(new Key(line, next.getKey()), job));
         }
     }
 

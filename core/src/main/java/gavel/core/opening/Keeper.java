@@ -6,22 +6,35 @@ import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
 import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.Whole;
+import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Offer;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
+import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
+import gavel.crypto.tdh2.Unblinding;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Form;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class Keeper {
     private static final int MAX_WANTED = 64;
+
+    private sealed interface Verdict {
+        record Forged() implements Verdict {}
+
+        record Blinded(Unblinding unblinding) implements Verdict {}
+
+        record Plain(long[] amounts) implements Verdict {}
+    }
 
     private final Parts parts;
     private final Self self;
@@ -83,47 +96,69 @@ final class Keeper {
 
     /** Puts an opener's proofs together with its proposal, or asks for both if that was lost. */
     private void join(ChunkState state, int opener, Proved proved) {
-        Optional<Elements> elements = inbox.take(opener, state.id, Propose.class)
-                .map(Propose::elements)
-                .or(() -> Optional.ofNullable(state.offers.get(opener)).map(Offer::elements))
-                .filter(proposed -> proposed.digest().equals(proved.proposal()));
-        if (elements.isPresent()) {
-            inbox.put(opener, new Whole(parts.auction(), new Combination(state.id, elements.get(), proved.proofs())));
-        } else {
-            self.send(opener, new Want(parts.auction(), state.id));
-        }
+        inbox.take(opener, state.id, Propose.class)
+                .or(() -> Optional.ofNullable(state.offers.get(opener)).map(Offer::proposal))
+                .map(Propose::claim)
+                .filter(claim -> claim.digest().equals(proved.claim()))
+                .map(claim ->
+                        new Whole(parts.auction(), new Combination(state.id, proved.form(), claim, proved.proofs())))
+                .ifPresentOrElse(
+                        whole -> inbox.put(opener, whole),
+                        () -> self.send(opener, new Want(parts.auction(), state.id)));
     }
 
     private Optional<Job<?>> accept(ChunkState state, int sender) {
-        if (state.held || state.accepting) {
+        Optional<Combination> offered =
+                inbox.peek(sender, state.id, Whole.class).map(Whole::combination);
+        if (state.held || state.accepting || offered.filter(this::isUsable).isEmpty()) {
             return Optional.empty();
         }
-        return inbox.take(sender, state.id, Whole.class).map(Whole::combination).flatMap(combination -> {
-            Optional<Fold> folded = Optional.ofNullable(state.offers.get(sender))
-                    .filter(offer -> offer.elements().equals(combination.elements()))
-                    .map(Offer::fold);
-            state.accepting = true;
-            return Jobs.job(() -> verify(state.chunk, combination, folded), amounts -> {
-                state.accepting = false;
-                amounts.ifPresentOrElse(
-                        cents -> keep(state, combination, cents),
-                        () -> parts.turns().caught(sender));
-                review.accept(state);
-            });
+        inbox.take(sender, state.id, Whole.class);
+        Combination combination = offered.orElseThrow();
+        Optional<Fold> folded = Optional.ofNullable(state.offers.get(sender))
+                .filter(offer -> offer.proposal().claim().equals(combination.claim()))
+                .map(Offer::fold);
+        IntFunction<Element> shareKeys = parts.blinds().shareKeys(combination.form());
+        state.accepting = true;
+        return Jobs.job(() -> verify(state.chunk, combination, folded, shareKeys), verdict -> {
+            state.accepting = false;
+            switch (verdict) {
+                case Verdict.Forged _ -> parts.turns().caught(sender);
+                case Verdict.Blinded(Unblinding unblinding) ->
+                    keep(state, combination, () -> parts.chunks().lock(state, new Locked(combination, unblinding)));
+                case Verdict.Plain(long[] amounts) ->
+                    keep(state, combination, () -> parts.chunks().open(state, amounts));
+            }
+            review.accept(state);
         });
     }
 
-    private static Optional<long[]> verify(Chunk chunk, Combination combination, Optional<Fold> folded) {
-        return folded.or(() -> chunk.ciphertexts().fold(combination.elements()))
-                .filter(fold -> fold.provesKeys(combination.proofs()))
-                .map(_ -> chunk.amounts(combination.elements()));
+    /** Whether every blind in it is in the log here, and none is known to be wrong. */
+    private boolean isUsable(Combination combination) {
+        return combination.form() == Form.PLAIN
+                || combination.members().stream()
+                        .allMatch(member -> parts.blinds().admit(member, Form.BLINDED));
     }
 
-    private void keep(ChunkState state, Combination combination, long[] amounts) {
-        Tables.COMBINATIONS.put(self.store(), combination, parts.auction(), state.id);
-        // Peers are served from the store, which need not show a write before it is synced.
-        self.store().afterSync(() -> {});
-        parts.chunks().hold(state);
-        parts.chunks().open(state, amounts);
+    private Verdict verify(
+            Chunk chunk, Combination combination, Optional<Fold> folded, IntFunction<Element> shareKeys) {
+        if (folded.or(() -> chunk.ciphertexts().fold(combination.claim()))
+                .filter(fold -> fold.provesCombination(combination.proofs(), shareKeys))
+                .isEmpty()) {
+            return new Verdict.Forged();
+        }
+        Elements elements = combination.claim().elements();
+        return combination.form() == Form.PLAIN
+                ? new Verdict.Plain(chunk.amounts(elements))
+                : new Verdict.Blinded(new Unblinding(
+                        chunk.ciphertexts(), elements, self.host().random()));
+    }
+
+    /** The blinds may have opened while it was being verified, so it is judged once more. */
+    private void keep(ChunkState state, Combination combination, Runnable hold) {
+        if (isUsable(combination)) {
+            Tables.keep(self.store(), Tables.COMBINATIONS, combination, parts.auction(), state.id);
+            hold.run();
+        }
     }
 }

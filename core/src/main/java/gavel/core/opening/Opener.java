@@ -37,10 +37,10 @@ final class Opener {
 
     /** Ends the attempts that are no longer needed, and starts those that are due. */
     void advance() {
-        attempts.values().removeIf(attempt -> attempt.state.held);
+        attempts.values().removeIf(Attempt::isOver);
         if (attempts.size() >= MAX_ATTEMPTS
                 || !parts.self().active()
-                || !parts.gate().isSharing()) {
+                || !parts.blinds().suffice()) {
             return;
         }
         long able = parts.turns().able();

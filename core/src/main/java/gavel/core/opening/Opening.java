@@ -7,13 +7,21 @@ import gavel.core.lane.FirmLanes;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Held;
 import gavel.core.message.OpeningMessage.OfChunk;
+import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.message.OpeningMessage.Want;
+import gavel.core.message.OpeningMessage.WantRelease;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.opening.Blind;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Form;
+import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.Opened;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,15 +29,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens one auction's cut in one process. {@link Chunks} checks the ciphertexts; {@link Opener} combines this
- * validator's part of the chunks, {@link Sharer} helps the other openers, and {@link Keeper} verifies what they all
- * produce. {@link Gate} holds every rule about when a share may be made.
+ * Opens one auction's cut in one process. {@link Gate} holds every rule about when a share may be made.
+ *
+ * <ol>
+ *   <li>During bidding, {@link Chunks} checks the ciphertexts. {@link Opener} combines blinded shares of this
+ *       validator's part of them, {@link Sharer} helps the other openers, and {@link Keeper} verifies all the results.
+ *   <li>When the whole cut is through, {@link Unlocker} votes for the unlock.
+ *   <li>After the unlock, {@link Releaser} opens the blinds and {@link Unblinder} takes them off.
+ *   <li>A chunk with a wrong blind in it goes through the first step again, in plain form.
+ * </ol>
  */
 public final class Opening {
     private static final Duration TICK = Duration.ofMillis(50);
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
-    private record Conditions(boolean sharing, boolean hurried, boolean permitted) {}
+    private record Conditions(int blinds, Form form, boolean active, boolean hurried, boolean mayRelease) {}
 
     private final Self self;
     private final Auction auction;
@@ -38,7 +52,10 @@ public final class Opening {
     private final Sharer sharer;
     private final Keeper keeper;
     private final Opener opener;
-    private Conditions conditions = new Conditions(false, false, false);
+    private final Unlocker unlocker;
+    private final Releaser releaser;
+    private final Unblinder unblinder;
+    private @Nullable Conditions conditions;
     private @Nullable Opened opened;
     private boolean ticking;
     private boolean stopped;
@@ -53,25 +70,35 @@ public final class Opening {
             Tables.putReserves(self.store(), auction.id(), auction.reserves());
         }
         Turns turns = new Turns(self, auction);
-        Jobs jobs = new Jobs(self.host(), () -> turns.hurried() ? Priority.NORMAL : Priority.BACKGROUND);
+        Jobs jobs =
+                new Jobs(self.host(), self.validator(), this::priority);
         Chunks chunks = new Chunks(self, auction, lanes, jobs, turns);
-        parts = new Parts(
-                self,
-                auction.id(),
-                new Gate(self, key, auction),
-                turns,
-                jobs,
-                new Inbox(self.cluster().size()),
-                chunks);
+        Blinds blinds = new Blinds(self, auction);
+        Inbox inbox = new Inbox(
+                self.cluster().size(),
+                message -> message.form() == Form.BLINDED || blinds.open().isPresent());
+        parts = new Parts(self, auction.id(), blinds, new Gate(self, key, auction, blinds), turns, jobs, inbox, chunks);
         sharer = new Sharer(parts, this::review);
         keeper = new Keeper(parts, this::progress);
         opener = new Opener(parts, this::review);
+        unlocker = new Unlocker(parts, auction, submit);
+        releaser = new Releaser(parts, auction, this::onBlindsOpen);
+        unblinder = new Unblinder(parts, this::progress);
     }
 
     /** Answers from the store, for an auction that has left memory. */
     public static void serve(Self self, Peer from, OpeningMessage message) {
-        if (from.shard() == self.shard() && (message instanceof Want || message instanceof Ask)) {
-            Keeper.serve(self, from.validator(), message.auction(), ((OfChunk) message).chunk());
+        if (from.shard() != self.shard()) {
+            return;
+        }
+        switch (message) {
+            case Want(Digest auction, ChunkId chunk) -> Keeper.serve(self, from.validator(), auction, chunk);
+            case Ask ask -> Keeper.serve(self, from.validator(), ask.auction(), ask.chunk());
+            case WantRelease(Digest auction) ->
+                Tables.BLINDS
+                        .get(self.store(), auction)
+                        .ifPresent(open -> self.send(from, new Release(auction, open.releases())));
+            default -> {}
         }
     }
 
@@ -80,20 +107,24 @@ public final class Opening {
         if (stopped) {
             return;
         }
+        parts.blinds().refresh();
         parts.chunks().discover(state -> {
             keeper.load(state);
             progress(state);
         });
         Conditions now = new Conditions(
-                parts.gate().isSharing(),
+                parts.blinds().logged(),
+                parts.blinds().form(),
+                self.active(),
                 parts.turns().hurried(),
-                parts.gate().permit().isPresent());
+                parts.gate().mayRelease());
         if (!now.equals(conditions)) {
             conditions = now;
             parts.turns().restart();
-            List.copyOf(parts.chunks().unheld()).forEach(this::review);
+            reviewInbox();
             opener.advance();
         }
+        releaser.advance();
         conclude();
     }
 
@@ -104,7 +135,10 @@ public final class Opening {
         }
         switch (message) {
             case Want want -> serve(self, from, want);
-            case OfChunk _ when parts.turns().isLiar(sender) -> {}
+            case WantRelease _ -> releaser.onWant(sender);
+            case Held held -> unlocker.onHeld(sender, held);
+            case OfChunk _, Release _ when parts.turns().isLiar(sender) -> {}
+            case Release release -> releaser.onRelease(sender, release);
             case Shared shared -> opener.attempt(shared.chunk()).ifPresent(attempt -> attempt.onShared(sender, shared));
             case Confirm confirm ->
                 opener.attempt(confirm.chunk()).ifPresent(attempt -> attempt.onConfirm(sender, confirm));
@@ -125,10 +159,44 @@ public final class Opening {
         parts.jobs().stop();
     }
 
+    /** A job keeps the priority that it starts with, so this rises at the close and does not wait for the cut. */
+    private Priority priority() {
+        boolean closed = parts.turns().hurried() || self.host().wallNs() >= auction.listing().closeNs();
+        return closed ? Priority.NORMAL : Priority.BACKGROUND;
+    }
+
+    private void onBlindsOpen(OpenBlinds open) {
+        parts.blinds().open(open);
+        auction.blinds().stream()
+                .map(Blind::validator)
+                .filter(validator -> !open.has(validator))
+                .forEach(parts.turns()::caught);
+        List<ChunkState> locked = List.copyOf(parts.chunks().locked());
+        locked.stream()
+                .filter(state -> state.locked != null && !open.opens(state.locked.combination()))
+                .forEach(parts.chunks()::discard);
+        unblinder.start(locked);
+        advance();
+    }
+
+    /** After a chunk has moved on a stage, or failed to. */
     private void progress(ChunkState state) {
         review(state);
+        unblinder.start(List.of(state));
+        unblinder.takeOver();
         opener.advance();
         conclude();
+    }
+
+    private void reviewInbox() {
+        for (int sender = 1; sender <= self.cluster().size(); sender++) {
+            for (ChunkId id : parts.inbox().chunks(sender)) {
+                Optional<ChunkState> state = parts.chunks().get(id);
+                if (state.isPresent()) {
+                    review(state.get(), sender);
+                }
+            }
+        }
     }
 
     private void review(ChunkState state) {
@@ -139,18 +207,24 @@ public final class Opening {
 
     private void review(ChunkState state, int sender) {
         keeper.review(state, sender);
-        if (!state.held) {
+        if (state.held) {
+            unblinder.review(state, sender);
+        } else {
             sharer.review(state, sender);
         }
     }
 
-    /** Hands over the amounts if that was the last of them, and otherwise keeps the timer going while it is needed. */
+    /** Votes or hands over the amounts if that was the last chunk, and keeps the timer going while it is needed. */
     private void conclude() {
-        if (opened == null && auction.closeEntry().isPresent()) {
+        unlocker.advance();
+        if (opened == null && parts.blinds().open().isPresent()) {
             parts.chunks().opened().ifPresent(all -> {
                 opened = all;
-                Tables.FINISHED.put(
-                        self.store(), new Tables.Finished(auction.listing().closeNs()), auction.id());
+                Tables.keep(
+                        self.store(),
+                        Tables.FINISHED,
+                        new Tables.Finished(auction.listing().closeNs()),
+                        auction.id());
                 self.host().after(Duration.ZERO, onChange);
             });
         }
@@ -161,15 +235,18 @@ public final class Opening {
     }
 
     private boolean isWaiting() {
-        return !stopped && parts.gate().isSharing() && !parts.chunks().unheld().isEmpty();
+        boolean combining = parts.blinds().suffice() && !parts.chunks().unheld().isEmpty();
+        return !stopped && opened == null && (combining || parts.turns().hurried());
     }
 
     private boolean tick() {
         if (isWaiting()) {
             advance();
+            unblinder.takeOver();
             opener.advance();
             opener.tick();
             keeper.fetchOverdue();
+            releaser.tick();
         }
         ticking = isWaiting();
         return ticking;

@@ -9,8 +9,7 @@ import gavel.core.opening.Gate.Confirmation;
 import gavel.core.opening.Gate.Permit;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
-import gavel.crypto.tdh2.Elements;
-import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.Form;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -41,7 +40,7 @@ final class Sharer {
         inbox.peek(opener, state.id, Propose.class).ifPresent(propose -> {
             state.attend(opener, Propose.class, parts.nowNs());
             Offer offer = state.offers.get(opener);
-            if (offer != null && offer.elements().equals(propose.elements())) {
+            if (offer != null && offer.proposal().equals(propose)) {
                 inbox.take(opener, state.id, Propose.class);
                 parts.self().send(opener, offer.confirm());
             } else {
@@ -51,35 +50,36 @@ final class Sharer {
     }
 
     private Optional<Job<?>> share(ChunkState state) {
+        Form form = parts.gate().ownForm();
         return parts.gate()
-                .permit()
+                .permit(form)
                 .filter(_ -> !state.held && state.shared == null)
                 .flatMap(permit -> Jobs.job(() -> permit.shares(state.chunk), shares -> {
-                    state.shared = new Shared(parts.auction(), state.id, shares);
+                    state.shared = new Shared(parts.auction(), state.id, form, shares);
                     review.accept(state);
                 }));
     }
 
     private Optional<Job<?>> confirm(ChunkState state, int opener) {
-        Optional<Permit> permit = parts.gate().permit();
+        Optional<Permit> permit = inbox.peek(opener, state.id, Propose.class)
+                .flatMap(propose -> parts.gate().permit(propose.form()));
         if (permit.isEmpty() || state.held) {
             return Optional.empty();
         }
-        Chunk chunk = state.chunk;
-        return inbox.take(opener, state.id, Propose.class)
-                .map(Propose::elements)
-                .flatMap(elements -> Jobs.job(() -> permit.get().confirm(chunk, elements), confirmation -> {
-                    confirmation.ifPresentOrElse(
-                            made -> answer(state, opener, elements, made),
-                            () -> parts.turns().caught(opener));
-                    review.accept(state);
-                }));
+        Propose propose = inbox.take(opener, state.id, Propose.class).orElseThrow();
+        return Jobs.job(() -> permit.get().confirm(state.chunk, propose.claim()), confirmation -> {
+            confirmation.ifPresentOrElse(
+                    made -> answer(state, opener, propose, made),
+                    () -> parts.turns().caught(opener));
+            review.accept(state);
+        });
     }
 
-    private void answer(ChunkState state, int opener, Elements elements, Confirmation made) {
+    private void answer(ChunkState state, int opener, Propose propose, Confirmation made) {
         if (!state.held) {
-            Confirm confirm = new Confirm(parts.auction(), state.id, elements.digest(), made.proof());
-            state.offers.put(opener, new Offer(elements, made.fold(), confirm));
+            Confirm confirm = new Confirm(
+                    parts.auction(), state.id, propose.form(), propose.claim().digest(), made.proof());
+            state.offers.put(opener, new Offer(propose, made.fold(), confirm));
             parts.self().send(opener, confirm);
         }
     }

@@ -5,6 +5,7 @@ import gavel.core.Table;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.wire.Digest;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class Tables {
     static final Table<Combination> COMBINATIONS = new Table<>("opening.combination", Combination.class);
 
     /** By auction. */
+    static final Table<OpenBlinds> BLINDS = new Table<>("opening.blinds", OpenBlinds.class);
+
+    /** By auction. */
     static final Table<Finished> FINISHED = new Table<>("opening.finished", Finished.class);
 
     /** By auction and run. Only shard 0 has them. */
@@ -29,6 +33,12 @@ public final class Tables {
     private static final int RESERVES_IN_RUN = 256;
 
     private Tables() {}
+
+    /** Writes and asks for a sync: peers and readers are served from the store, which need not show a write before. */
+    static <T> void keep(Store store, Table<T> table, T value, Object... key) {
+        table.put(store, value, key);
+        store.afterSync(() -> {});
+    }
 
     /** The ledger forgets an auction's sealed reserves when it settles, and readers may still want their shares. */
     static void putReserves(Store store, Digest auction, List<Ciphertext> all) {
@@ -46,7 +56,8 @@ public final class Tables {
     /** Nothing unless the auction was opened in full here. */
     static Optional<OpenedChunk> evidence(Store store, Digest auction, ChunkId chunk) {
         return FINISHED.get(store, auction)
-                .flatMap(_ -> COMBINATIONS.get(store, auction, chunk))
-                .map(OpenedChunk::new);
+                .flatMap(_ -> BLINDS.get(store, auction))
+                .flatMap(blinds ->
+                        COMBINATIONS.get(store, auction, chunk).map(stored -> OpenedChunk.of(stored, blinds)));
     }
 }

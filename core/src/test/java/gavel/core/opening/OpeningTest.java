@@ -5,23 +5,36 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import gavel.core.Peer;
 import gavel.core.TestHost;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Keys;
+import gavel.core.message.OpeningMessage.OfChunk;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
+import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.Shared;
+import gavel.core.message.OpeningMessage.WantRelease;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.Openings.Sent;
 import gavel.crypto.group.Element;
+import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.ShareProof;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.OpenedChunk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,22 +79,53 @@ class OpeningTest {
     }
 
     @Test
-    void givesNoShareWithoutTheCloseEntry() {
+    void sendsOnlyBlindedSharesOfWholeChunksWithoutTheCloseEntry() {
         all.assertSealedAfter(ofSeconds(50));
-        assertThat(all.traffic).isEmpty();
+        assertOnlyBlinded();
+        assertThat(all.sent(Shared.class).stream()
+                        .map(sent -> ((Shared) sent.message()).chunk())
+                        .distinct())
+                .containsExactlyInAnyOrder(
+                        new ChunkId(Optional.empty(), 0),
+                        new ChunkId(Optional.of(Day.BUSY), 0),
+                        new ChunkId(Optional.of(Day.BUSY), 1));
     }
 
     @Test
-    void givesNoShareBeforeItsOwnClockHasPassedTheClose() {
+    void releasesNothingBeforeItsOwnClockHasPassedTheClose() {
         all.logCut();
         all.assertSealedAfter(Day.CLOSE.minusMillis(1));
-        assertThat(all.sent(Shared.class)).isEmpty();
-        all.assertOpensWithin(ofSeconds(3));
+        assertThat(all.auction.unlock()).isPresent();
+        assertOnlyBlinded();
+        all.assertOpensWithin(ofSeconds(1));
+    }
+
+    @Test
+    void releasesNothingWithoutTheUnlockWhateverItIsAsked() {
+        all.tamperLog = (_, command) -> command instanceof Command.HoldShard ? null : command;
+        all.close();
+        all.agenda.runFor(ofSeconds(1));
+        Propose seen = (Propose) all.sent(Propose.class).getFirst().message();
+        for (Openings.Member member : all.living()) {
+            member.opening.onMessage(new Peer(1, 0), new Ask(DAY.id, seen.chunk(), Form.PLAIN));
+            member.opening.onMessage(new Peer(1, 0), new Propose(DAY.id, seen.chunk(), Form.PLAIN, seen.claim()));
+            member.opening.onMessage(new Peer(1, 0), new WantRelease(DAY.id));
+        }
+        all.assertSealedAfter(ofSeconds(20));
+        assertOnlyBlinded();
+    }
+
+    @Test
+    void neverOpensACancelledAuction() {
+        all.agenda.runFor(ofSeconds(1));
+        all.order(new Instruction.Cancel(DAY.id, "postponed"));
+        all.assertSealedAfter(ofSeconds(50));
+        assertOnlyBlinded();
     }
 
     @Test
     void aValidatorWithASlowClockOpensFromTheOthers() {
-        all.member(2).host.setClockAhead(ofSeconds(-60));
+        all.member(2).host.setClockAhead(Duration.ofMinutes(-1));
         all.close();
         all.assertOpensWithin(ofSeconds(1));
     }
@@ -105,13 +149,15 @@ class OpeningTest {
 
     @Test
     void wrongSharesAreFoundOut() {
-        lie(message -> message instanceof Shared s ? new Shared(s.auction(), s.chunk(), wrong(s.shares())) : message);
+        lie(message -> message instanceof Shared s
+                ? new Shared(s.auction(), s.chunk(), s.form(), wrong(s.shares()))
+                : message);
     }
 
     @Test
     void sharesThatAreNoPointsAreFoundOut() {
         lie(message -> message instanceof Shared s
-                ? new Shared(s.auction(), s.chunk(), new Elements(new byte[32 * 99]))
+                ? new Shared(s.auction(), s.chunk(), s.form(), new Elements(new byte[32 * 99]))
                 : message);
     }
 
@@ -121,7 +167,7 @@ class OpeningTest {
             if (message instanceof Confirm c) {
                 ShareProof p = c.proof();
                 var forged = new ShareProof(p.validator(), Element.GENERATOR, p.a(), p.b(), p.f());
-                return new Confirm(c.auction(), c.chunk(), c.proposal(), forged);
+                return new Confirm(c.auction(), c.chunk(), c.form(), c.claim(), forged);
             }
             return message;
         });
@@ -130,9 +176,26 @@ class OpeningTest {
     @Test
     void aWrongCombinationIsNeverAccepted() {
         lie(message -> switch (message) {
-            case Proved p -> new Whole(p.auction(), new Combination(p.chunk(), wrong(proposed(p)), p.proofs()));
+            case Proved p ->
+                new Whole(p.auction(), new Combination(p.chunk(), p.form(), wrong(proposed(p)), p.proofs()));
             default -> message;
         });
+    }
+
+    @Test
+    void wrongKeysAreNeverAccepted() {
+        lie(message -> message instanceof Keys k ? new Keys(k.auction(), k.chunk(), wrong(k.keys())) : message);
+    }
+
+    @Test
+    void wrongReleasesAreNeverAccepted() {
+        lie(message -> message instanceof Release r
+                ? new Release(
+                        r.auction(),
+                        r.releases().stream()
+                                .map(one -> new ProvedShares(wrong(one.shares()), one.proof()))
+                                .toList())
+                : message);
     }
 
     @ParameterizedTest
@@ -180,7 +243,11 @@ class OpeningTest {
         DAY.assertRight(audit(evidence));
 
         Combination first = evidence.getFirst().combination();
-        evidence.set(0, new OpenedChunk(new Combination(first.chunk(), wrong(first.elements()), first.proofs())));
+        evidence.set(
+                0,
+                new OpenedChunk(
+                        new Combination(first.chunk(), first.form(), wrong(first.claim()), first.proofs()),
+                        evidence.getFirst().blinds()));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> audit(evidence))
                 .withMessageContaining(first.chunk() + " is not proved");
@@ -199,14 +266,25 @@ class OpeningTest {
         return new Elements(packed);
     }
 
+    private static Claim wrong(Claim claim) {
+        return new Claim(claim.key(), wrong(claim.elements()));
+    }
+
+    private void assertOnlyBlinded() {
+        assertThat(all.traffic)
+                .extracting(Sent::message)
+                .noneMatch(message ->
+                        message instanceof Release || (message instanceof OfChunk of && of.form() == Form.PLAIN));
+    }
+
     private static Opened audit(List<OpenedChunk> evidence) {
         return Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, evidence);
     }
 
-    private Elements proposed(Proved proved) {
+    private Claim proposed(Proved proved) {
         return all.sent(Propose.class).stream()
-                .map(sent -> ((Propose) sent.message()).elements())
-                .filter(elements -> elements.digest().equals(proved.proposal()))
+                .map(sent -> ((Propose) sent.message()).claim())
+                .filter(claim -> claim.digest().equals(proved.claim()))
                 .findFirst()
                 .orElseThrow();
     }

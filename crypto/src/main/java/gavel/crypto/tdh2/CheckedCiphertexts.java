@@ -2,6 +2,7 @@ package gavel.crypto.tdh2;
 
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
+import gavel.crypto.group.Scalar;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -33,9 +34,14 @@ public final class CheckedCiphertexts {
         return u.size();
     }
 
-    /** Folds the claim that these are one scalar times each u. Empty if they are not one element for each. */
-    public Optional<Fold> fold(Elements claimed) {
-        return claimed.decode(validCount()).map(points -> new Fold(this, claimed, points));
+    /** Empty if the claim does not have one valid element for each ciphertext. */
+    public Optional<Fold> fold(Claim claim) {
+        return claim.elements().decode(validCount()).map(points -> new Fold(this, claim, points));
+    }
+
+    /** Each point less {@code blind} times its ciphertext's u. */
+    public Points unblind(Points blinded, Scalar blind) {
+        return blind.isZero() ? blinded : blinded.subtract(points().multiply(blind));
     }
 
     /** The u of each valid ciphertext. */

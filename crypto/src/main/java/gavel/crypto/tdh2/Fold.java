@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * The claim that C_i = c u_i for a whole run of ciphertexts, folded into the one claim V = cU. U and V are the sums of
+ * A {@link Claim} that C_i = c u_i for a whole run of ciphertexts, folded into the one claim V = cU. U and V are the sums of
  * the u_i and the C_i under 128-bit weights that hash all of them, so if any C_i is wrong then so is V. One validator's
  * proved share of U then checks its shares, and a quorum's check their combination.
  */
@@ -20,15 +20,17 @@ public final class Fold {
     private static final Domain WEIGHTS = new Domain("tdh2-fold");
 
     private final ThresholdKey key;
+    private final Element claimedKey;
     private final Digest seed;
     private final int count;
     private final Element u;
     private final Element v;
 
-    Fold(CheckedCiphertexts checked, Elements claimed, Points claimedPoints) {
+    Fold(CheckedCiphertexts checked, Claim claim, Points claimedPoints) {
         key = checked.key();
-        seed = WEIGHTS.hash(key.key(), checked.u().digest(), claimed.digest());
-        count = claimed.size();
+        claimedKey = claim.key();
+        seed = WEIGHTS.hash(key.key(), checked.u().digest(), claim.digest());
+        count = claimedPoints.size();
         List<Scalar> weights = Weights.derive(seed.bytes(), count);
         u = checked.points().weightedSum(weights).element();
         v = claimedPoints.weightedSum(weights).element();
@@ -41,12 +43,12 @@ public final class Fold {
 
     /** Whether {@code proof} gives the share of U that belongs to {@code shareKey}. It says nothing of the claim. */
     public boolean isShare(ShareProof proof, Element shareKey) {
-        return holds(List.of(proof), _ -> shareKey, List.of(Scalar.ONE), proof.share());
+        return holds(List.of(proof), _ -> shareKey, List.of(Scalar.ONE), shareKey, proof.share());
     }
 
-    /** Whether the claimed elements are the shares that belong to {@code shareKey}. */
-    public boolean provesShares(ShareProof proof, Element shareKey) {
-        return proof.share().equals(v) && isShare(proof, shareKey);
+    /** Whether the claim is true, by the proof of the one validator whose share key it names. */
+    public boolean provesShares(ShareProof proof) {
+        return proof.share().equals(v) && isShare(proof, claimedKey);
     }
 
     /** Whether the claimed elements are K for each ciphertext. That takes proofs from exactly a quorum. */
@@ -54,21 +56,23 @@ public final class Fold {
         return provesCombination(proofs, key::shareKey);
     }
 
-    /** Whether the claimed elements combine the shares of exactly these proofs' validators, under these share keys. */
+    /** Whether the claim is true, by the proofs of a quorum whose share keys, as given, combine to the claimed key. */
     public boolean provesCombination(List<ShareProof> proofs, IntFunction<Element> shareKeys) {
         List<Integer> validators = proofs.stream().map(ShareProof::validator).toList();
         return Quorum.isQuorum(key, validators)
-                && holds(proofs, shareKeys, new Quorum(key, validators).coefficients(), v);
+                && holds(proofs, shareKeys, new Quorum(key, validators).coefficients(), claimedKey, v);
     }
 
     /**
-     * Whether {@code shares}, folded with this claim's weights, give the share of U in {@code proof}. When a
-     * combination is wrong, this fails for at least one of the validators in it, and never for an honest one.
+     * Whether {@code shares}, folded with this claim's weights, give the share of U in {@code proof} plus {@code blind}
+     * times U. When a combination is wrong, this fails for at least one validator in it, and never for an honest one.
      */
-    public boolean agrees(Elements shares, ShareProof proof) {
+    public boolean agrees(Elements shares, Scalar blind, ShareProof proof) {
+        Points ofBlind = Group.standard().decode(u.bytes()).multiply(blind);
         return shares.decode(count)
-                .map(points ->
-                        points.weightedSum(Weights.derive(seed.bytes(), count)).element())
+                .map(points -> points.weightedSum(Weights.derive(seed.bytes(), count))
+                        .subtract(ofBlind)
+                        .element())
                 .filter(proof.share()::equals)
                 .isPresent();
     }
@@ -78,12 +82,17 @@ public final class Fold {
     }
 
     /**
-     * Whether every proof holds, fG = a + eY and fU = b + eD, and the shares D combine to {@code total}. These
-     * equations are added up under secret weights, so that all of them cost one multi-scalar multiplication.
+     * Whether every proof holds, fG = a + eY and fU = b + eD, the keys Y combine to {@code totalKey} and the shares D to
+     * {@code total}. These equations are added up under secret weights, so that they cost one multi-scalar product.
      */
     private boolean holds(
-            List<ShareProof> proofs, IntFunction<Element> shareKeys, List<Scalar> coefficients, Element total) {
-        List<Scalar> weights = Weights.secret(2 * proofs.size());
+            List<ShareProof> proofs,
+            IntFunction<Element> shareKeys,
+            List<Scalar> coefficients,
+            Element totalKey,
+            Element total) {
+        List<Scalar> weights = Weights.secret(2 * proofs.size() + 1);
+        Scalar ofKeys = weights.getLast();
         List<Element> elements = new ArrayList<>();
         List<Scalar> scalars = new ArrayList<>();
         Scalar ofG = Scalar.ZERO;
@@ -95,13 +104,16 @@ public final class Fold {
             Scalar first = weights.get(2 * j);
             Scalar second = weights.get(2 * j + 1);
             elements.addAll(List.of(proof.a(), shareKey, proof.b(), proof.share()));
-            scalars.addAll(
-                    List.of(first, first.multiply(e), second, second.multiply(e).add(coefficients.get(j))));
+            scalars.addAll(List.of(
+                    first,
+                    first.multiply(e).add(ofKeys.multiply(coefficients.get(j))),
+                    second,
+                    second.multiply(e).add(coefficients.get(j))));
             ofG = ofG.subtract(first.multiply(proof.f()));
             ofU = ofU.subtract(second.multiply(proof.f()));
         }
-        elements.addAll(List.of(Element.GENERATOR, u));
-        scalars.addAll(List.of(ofG, ofU));
+        elements.addAll(List.of(Element.GENERATOR, u, totalKey));
+        scalars.addAll(List.of(ofG, ofU, ofKeys.negate()));
         Points points = Group.standard().decode(elements);
         return points.allValid() && points.weightedSum(scalars).element().equals(total);
     }

@@ -26,6 +26,11 @@ public record KeyShare(int validator, Scalar secret) {
         return derive(BLIND, auction);
     }
 
+    /** x_j + z_j. Once the blind is public this gives x_j, so it is as secret as the share itself, for ever. */
+    public KeyShare blinded(Digest auction) {
+        return new KeyShare(validator, secret.add(blind(auction)));
+    }
+
     public Element shareKey() {
         return Group.standard().generator().multiply(secret);
     }
@@ -41,7 +46,8 @@ public record KeyShare(int validator, Scalar secret) {
 
     public ProvedShares provedShares(CheckedCiphertexts ciphertexts) {
         Elements shares = shares(ciphertexts);
-        return new ProvedShares(shares, prove(ciphertexts.fold(shares).orElseThrow()));
+        return new ProvedShares(
+                shares, prove(ciphertexts.fold(new Claim(shareKey(), shares)).orElseThrow()));
     }
 
     /** The share of a fold's U. It is as much a share as any other: for a run of one, it opens the ciphertext. */

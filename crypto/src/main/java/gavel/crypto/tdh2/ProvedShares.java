@@ -10,8 +10,8 @@ public record ProvedShares(Elements shares, ShareProof proof) {
         ThresholdKey key = ciphertexts.key();
         return key.hasValidator(validator())
                 && ciphertexts
-                        .fold(shares)
-                        .filter(fold -> fold.provesShares(proof, key.shareKey(validator())))
+                        .fold(new Claim(key.shareKey(validator()), shares))
+                        .filter(fold -> fold.provesShares(proof))
                         .isPresent();
     }
 }

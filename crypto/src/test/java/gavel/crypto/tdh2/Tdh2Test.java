@@ -9,6 +9,7 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
+import gavel.crypto.group.Weights;
 import gavel.crypto.sign.SigningKey;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -51,13 +52,13 @@ class Tdh2Test {
         ThresholdKey pretended = new ThresholdKey(13, KEY.key(), KEY.shareKeys());
         Elements guess = combine(pretended, range(1, 13));
         assertThat(opened(guess)).isZero();
-        Fold fold = checked.fold(guess).orElseThrow();
+        Fold fold = asKeys(guess);
         assertThat(fold.provesKeys(proofs(fold, range(1, 13)))).isFalse();
     }
 
     @Test
     void aRepeatOrAnImpossibleNumberIsNoFourteenth() {
-        Fold fold = checked.fold(combine(KEY, range(1, 14))).orElseThrow();
+        Fold fold = asKeys(combine(KEY, range(1, 14)));
         ShareProof last = share(14).prove(fold);
         for (int extra : new int[] {13, 0, -1, 22}) {
             List<Integer> validators = range(1, 13);
@@ -135,7 +136,11 @@ class Tdh2Test {
 
         Elements forged = replaceOne(honest.shares());
         assertThat(new ProvedShares(forged, honest.proof()).verify(checked)).isFalse();
-        assertThat(new ProvedShares(forged, share(5).prove(checked.fold(forged).orElseThrow())).verify(checked))
+        assertThat(new ProvedShares(
+                                forged,
+                                share(5).prove(checked.fold(new Claim(KEY.shareKey(5), forged))
+                                        .orElseThrow()))
+                        .verify(checked))
                 .isFalse();
         assertThat(new KeyShare(5, share(6).secret()).provedShares(checked).verify(checked))
                 .isFalse();
@@ -148,9 +153,9 @@ class Tdh2Test {
     @Test
     void anyQuorumProvesTheRightKeysAndNoneProvesWrongOnes() {
         Elements keys = combine(KEY, range(1, 14));
-        Fold right = checked.fold(keys).orElseThrow();
+        Fold right = asKeys(keys);
         assertThat(right.provesKeys(proofs(right, range(8, 21)))).isTrue();
-        Fold wrong = checked.fold(replaceOne(keys)).orElseThrow();
+        Fold wrong = asKeys(replaceOne(keys));
         assertThat(wrong.provesKeys(proofs(wrong, range(8, 21)))).isFalse();
         assertThat(wrong.provesKeys(proofs(right, range(8, 21)))).isFalse();
     }
@@ -160,11 +165,68 @@ class Tdh2Test {
         List<Points> shares =
                 new ArrayList<>(range(1, 14).stream().map(this::points).toList());
         shares.set(3, replaceOne(Elements.of(shares.get(3))).decode(COUNT).orElseThrow());
-        Fold fold = checked.fold(Elements.of(new Quorum(KEY, range(1, 14)).combine(shares)))
-                .orElseThrow();
+        Fold fold = asKeys(Elements.of(new Quorum(KEY, range(1, 14)).combine(shares)));
         assertThat(range(1, 14))
-                .filteredOn(j -> !fold.agrees(Elements.of(shares.get(j - 1)), share(j).prove(fold)))
+                .filteredOn(j -> !fold.agrees(Elements.of(shares.get(j - 1)), Scalar.ZERO, share(j).prove(fold)))
                 .containsExactly(4);
+    }
+
+    @Test
+    void blindedSharesOpenNothingUntilTheBlindsAreKnown() {
+        Quorum quorum = new Quorum(KEY, range(3, 16));
+        Elements w = Elements.of(quorum.combine(range(3, 16).stream()
+                .map(j -> share(j).blinded(Digest.ZERO)
+                        .shares(checked)
+                        .decode(COUNT)
+                        .orElseThrow())
+                .toList()));
+        assertThat(opened(w)).isZero();
+
+        Unblinding unblinding = new Unblinding(checked, w, random);
+        Scalar z = quorum.combineScalars(
+                range(3, 16).stream().map(j -> share(j).blind(Digest.ZERO)).toList());
+        Scalar ofAnotherAuction = quorum.combineScalars(
+                range(3, 16).stream().map(j -> share(j).blind(labels.get(1))).toList());
+        assertThat(opened(unblinding.keys(ofAnotherAuction))).isZero();
+        Elements keys = unblinding.keys(z);
+        assertThat(opened(keys)).isEqualTo(COUNT);
+        assertThat(unblinding.gives(keys, z)).isTrue();
+        assertThat(unblinding.gives(replaceOne(keys), z)).isFalse();
+        assertThat(unblinding.gives(w, z)).isFalse();
+    }
+
+    /** A validator that made every ciphertext of a run knows each r, so it can solve for a blind that fits any error. */
+    @Test
+    void aBlindChosenAfterTheWeightsCannotCoverAWrongElement() {
+        Random replay = new Random(2);
+        List<Scalar> r =
+                Stream.generate(() -> Scalar.random(replay)).limit(COUNT).toList();
+        List<Element> wrong = new ArrayList<>(
+                Group.standard().fixedBase(KEY.key()).multiply(r).elements());
+        wrong.set(
+                0,
+                Group.standard()
+                        .decode(List.of(wrong.getFirst(), Element.GENERATOR))
+                        .weightedSum(List.of(Scalar.ONE, Scalar.ONE))
+                        .element());
+        Fold fold = asKeys(Elements.of(Group.standard().decode(wrong)));
+
+        List<Scalar> weights = Weights.derive(fold.id().bytes(), COUNT);
+        Scalar logOfU = IntStream.range(0, COUNT)
+                .mapToObj(i -> weights.get(i).multiply(r.get(i)))
+                .reduce(Scalar.ZERO, Scalar::add);
+        Quorum quorum = new Quorum(KEY, range(1, 14));
+        Scalar blind = weights.getFirst()
+                .multiply(logOfU.multiply(quorum.coefficients().getFirst()).invert());
+        KeyShare cheat = new KeyShare(1, share(1).secret().add(blind));
+        List<ShareProof> proofs = proofs(fold, range(1, 14));
+        proofs.set(0, cheat.prove(fold));
+
+        assertThat(fold.isShare(proofs.getFirst(), cheat.shareKey())).isTrue();
+        assertThat(quorum.combineElements(proofs.stream().map(ShareProof::share).toList()))
+                .isEqualTo(Group.standard().decode(wrong).weightedSum(weights).element());
+        assertThat(fold.provesCombination(proofs, j -> j == 1 ? cheat.shareKey() : KEY.shareKey(j)))
+                .isFalse();
     }
 
     @Test
@@ -205,6 +267,10 @@ class Tdh2Test {
             reversed[i] = bytes[bytes.length - 1 - i];
         }
         return reversed;
+    }
+
+    private Fold asKeys(Elements keys) {
+        return checked.fold(new Claim(KEY.key(), keys)).orElseThrow();
     }
 
     private Points points(int validator) {

@@ -24,7 +24,9 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
+import gavel.protocol.opening.LotShares;
 import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.Page;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
@@ -34,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,23 @@ class ApiTest {
                 .filteredOn(row -> row.status() == Status.WON)
                 .extracting(RevealedRow::amount)
                 .containsExactly(Optional.of(new Money(BIDS)));
+    }
+
+    @Test
+    void aQuorumsSharesOpenAPageOfTheRevealedSetAgain() {
+        // A validator serves shares once it has opened everything itself, which settlement waits for in only a quorum.
+        List<LotShares> shares = new ArrayList<>();
+        for (int validator = 1; validator <= cluster.size() && shares.size() < cluster.quorum(); validator++) {
+            reader.shares(validator, 0, auction, 1, 0)
+                    .thenAccept(shares::add)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+        LongStream revealed = reader.lot(auction, 1).thenCompose(reader::rows).join().stream()
+                .limit(Page.ROWS)
+                .mapToLong(row -> row.amount().orElseThrow().cents());
+        assertThat(LotShares.open(cluster, shares))
+                .isEqualTo(LongStream.concat(revealed, LongStream.of(100)).toArray());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.crypto.tdh2.Elements;
 import gavel.protocol.lane.LaneId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,12 @@ public record ChunkId(Optional<LaneId> lane, int index) implements Comparable<Ch
             ids.add(id);
         }
         return ids;
+    }
+
+    public static void requireFits(Elements elements) {
+        if (elements.size() > MAX_SIZE) {
+            throw new IllegalArgumentException("no chunk has " + elements);
+        }
     }
 
     public ChunkId next() {

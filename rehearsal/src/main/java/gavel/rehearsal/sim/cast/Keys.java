@@ -44,10 +44,8 @@ public record Keys(Cluster cluster, SigningKey exchange, List<SigningKey> identi
 
     /** The Lagrange combination of one scalar from each validator of a quorum. */
     public Scalar combine(List<Integer> quorum, IntFunction<Scalar> scalars) {
-        List<Scalar> coefficients = new Quorum(cluster.key(), quorum).coefficients();
-        return IntStream.range(0, quorum.size())
-                .mapToObj(i -> coefficients.get(i).multiply(scalars.apply(quorum.get(i))))
-                .reduce(Scalar.ZERO, Scalar::add);
+        return new Quorum(cluster.key(), quorum)
+                .combineScalars(quorum.stream().map(scalars::apply).toList());
     }
 
     private static Keys holdCeremony(Size size) {

@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim.check;
 
+import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
 import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 
@@ -10,9 +11,11 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
+import gavel.crypto.tdh2.KeyShare;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.Cluster;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.opening.Form;
 import gavel.rehearsal.lies.Records;
 import gavel.rehearsal.sim.cast.Bid;
 import gavel.rehearsal.sim.cast.Keys;
@@ -21,15 +24,18 @@ import gavel.rehearsal.sim.world.Machine;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads every byte that honest validators send, looking for amounts and for anything that helps to open one. It holds
@@ -48,6 +54,8 @@ final class Eavesdropper {
     private final Needles<Consumer<Machine>> needles = new Needles<>();
     private final Map<Digest, AuctionWatch> auctions = new HashMap<>();
     private final Map<AuctionWatch, Set<Element>> openable = new HashMap<>();
+    private final Map<Secret, Set<Integer>> blindedBy = new LinkedHashMap<>();
+    private final Map<AuctionWatch, Set<Integer>> releasedBy = new HashMap<>();
 
     Eavesdropper(Keys keys, Set<Integer> liars) {
         this.liars = liars;
@@ -71,8 +79,15 @@ final class Eavesdropper {
             watchAmount(auction, reserve.cents());
         }
         List<Secret> all = List.copyOf(secrets.values());
-        watchMultiples(all, keys.whole(), KEY);
-        keys.shares().forEach(share -> watchMultiples(all, share.secret(), share.validator()));
+        all.forEach(secret -> blindedBy.put(secret, new HashSet<>()));
+        watchMultiples(all, keys.whole(), (sender, secret) -> onPlain(sender, secret, KEY));
+        for (KeyShare share : keys.shares()) {
+            int validator = share.validator();
+            watchMultiples(all, share.secret(), (sender, secret) -> onPlain(sender, secret, validator));
+            watchMultiples(all, share.blinded(sale.id()).secret(), (_, secret) -> onBlinded(secret, validator));
+            needles.add(
+                    share.blind(sale.id()).bytes(), sender -> requireOpen(sender, auction, KEY, "blind " + validator));
+        }
     }
 
     void sent(Machine honest, Message message, byte[] bytes) {
@@ -81,7 +96,11 @@ final class Eavesdropper {
         if (message instanceof OpeningMessage opening) {
             for (ShareProof proof : Records.find(opening, ShareProof.class)) {
                 AuctionWatch auction = Objects.requireNonNull(auctions.get(opening.auction()));
-                requireClosed(honest, auction, proof.validator(), "share " + proof.validator() + " of a fold");
+                if (message instanceof OpeningMessage.Release) {
+                    onRelease(honest, auction, proof.validator());
+                } else if (!(message instanceof OpeningMessage.OfChunk chunk && chunk.form() == Form.BLINDED)) {
+                    requireOpen(honest, auction, proof.validator(), "share " + proof.validator() + " of a fold");
+                }
             }
         }
     }
@@ -95,19 +114,67 @@ final class Eavesdropper {
         }
     }
 
-    private void watchMultiples(List<Secret> secrets, Scalar scalar, int validator) {
-        String what = validator == KEY ? "the key" : "share " + validator;
+    private void watchMultiples(List<Secret> secrets, Scalar scalar, BiConsumer<Machine, Secret> onSent) {
         Points points = Group.standard().decode(secrets.stream().map(Secret::u).toList());
         List<Element> multiples = points.multiply(scalar).elements();
         for (int i = 0; i < secrets.size(); i++) {
             Secret secret = secrets.get(i);
-            needles.add(multiples.get(i).bytes(), sender -> {
-                requireClosed(sender, secret.auction(), validator, what + " of " + secret.name());
-                ONLY_THE_CUT_OPENS.require(
-                        openable(secret.auction()).contains(secret.u()),
-                        () -> sender + " sent " + what + " of " + secret.name() + ", which must stay sealed");
+            needles.add(multiples.get(i).bytes(), sender -> onSent.accept(sender, secret));
+        }
+    }
+
+    private void onPlain(Machine sender, Secret secret, int maker) {
+        String what = (maker == KEY ? "the key" : "share " + maker) + " of " + secret.name();
+        requireOpen(sender, secret.auction(), maker, what);
+        ONLY_THE_CUT_OPENS.require(isOpenable(secret), () -> sender + " sent " + what + ", which must stay sealed");
+    }
+
+    private void onBlinded(Secret secret, int maker) {
+        Objects.requireNonNull(blindedBy.get(secret)).add(maker);
+        if (secret.auction().isClosed()) {
+            requireNoStrayShare(secret);
+        }
+    }
+
+    /** From the first release on, a quorum's releases must be all that any bid or reserve still lacks. */
+    private void onRelease(Machine sender, AuctionWatch auction, int maker) {
+        requireClosed(sender, auction, maker, "share " + maker + " of the blinds");
+        if (!releasedBy.containsKey(auction)) {
+            blindedBy.forEach((secret, makers) -> {
+                if (secret.auction().equals(auction)) {
+                    requireNoStrayShare(secret);
+                    ALL_OPEN_OR_NONE.require(
+                            !isOpenable(secret) || isQuorumWithLiars(makers),
+                            () -> sender + " released the blinds when only " + makers + " had shared " + secret.name());
+                }
             });
         }
+        releasedBy.computeIfAbsent(auction, _ -> new HashSet<>()).add(maker);
+    }
+
+    private void requireNoStrayShare(Secret secret) {
+        Set<Integer> makers = Objects.requireNonNull(blindedBy.get(secret));
+        ONLY_THE_CUT_OPENS.require(
+                isOpenable(secret) || liars.containsAll(makers),
+                () -> makers + " made blinded shares of " + secret.name() + ", which must stay sealed");
+    }
+
+    /** Nothing that opens a single ciphertext may be sent before the releases that open them all. */
+    private void requireOpen(Machine sender, AuctionWatch auction, int maker, String what) {
+        requireClosed(sender, auction, maker, what);
+        Set<Integer> released = releasedBy.getOrDefault(auction, Set.of());
+        ALL_OPEN_OR_NONE.require(
+                isQuorumWithLiars(released),
+                () -> sender + " sent " + what + " when only " + released + " had released the blinds");
+    }
+
+    private boolean isQuorumWithLiars(Set<Integer> validators) {
+        return Stream.concat(validators.stream(), liars.stream()).distinct().count()
+                >= keys.cluster().quorum();
+    }
+
+    private boolean isOpenable(Secret secret) {
+        return openable(secret.auction()).contains(secret.u());
     }
 
     /** A share waits for its maker's clock, whoever passes it on. A key is a quorum's shares, and waits for them all. */

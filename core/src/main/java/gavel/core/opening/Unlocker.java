@@ -1,0 +1,62 @@
+package gavel.core.opening;
+
+import gavel.core.Host.Priority;
+import gavel.core.Self;
+import gavel.core.message.OpeningMessage.Held;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Command.HoldShard;
+import gavel.protocol.quorum.Ballot;
+import java.util.function.Consumer;
+
+/** Gives the log what an unlock needs: this validator's blind, and a quorum's word that it holds the whole cut. */
+final class Unlocker {
+    private final Parts parts;
+    private final Self self;
+    private final Auction auction;
+    private final Consumer<Command> submit;
+    private final Ballot ballot;
+    private boolean blindOffered;
+    private long voteAgainNs = Long.MIN_VALUE;
+
+    Unlocker(Parts parts, Auction auction, Consumer<Command> submit) {
+        this.parts = parts;
+        this.self = parts.self();
+        this.auction = auction;
+        this.submit = submit;
+        this.ballot = new Ballot(self.cluster(), self.shard(), HoldShard.statement(auction.id()));
+    }
+
+    void advance() {
+        if (!self.active() || auction.unlock().isPresent()) {
+            return;
+        }
+        if (!blindOffered && auction.blind(self.validator()).isEmpty()) {
+            blindOffered = true;
+            self.host()
+                    .work(
+                            Priority.NORMAL,
+                            parts.gate()::sealBlind,
+                            blind -> submit.accept(new Command.PublishBlind(blind)));
+        }
+        if (parts.chunks().allHeld() && !auction.held(self.shard()) && parts.nowNs() >= voteAgainNs) {
+            voteAgainNs = parts.nowNs() + 2 * parts.turns().patienceNs();
+            Held held = new Held(auction.id(), self.vote(ballot.statement()));
+            self.store().afterSync(() -> self.broadcast(held));
+            offerCertificate();
+        }
+    }
+
+    void onHeld(int sender, Held held) {
+        if (!auction.held(self.shard()) && ballot.certificate().isEmpty()) {
+            ballot.add(sender, held.vote());
+            offerCertificate();
+        }
+    }
+
+    /** Offered again with each vote: the log takes it only after the cut, which may reach this process later. */
+    private void offerCertificate() {
+        ballot.certificate()
+                .ifPresent(certificate -> submit.accept(new HoldShard(auction.id(), self.shard(), certificate)));
+    }
+}
