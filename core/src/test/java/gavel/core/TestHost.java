@@ -60,6 +60,7 @@ public final class TestHost implements Host {
     private final NavigableMap<byte[], byte[]> disk;
     private final BiConsumer<Peer, Message> network;
     private long clockAheadNs;
+    private int slowdown = 1;
     private boolean crashed;
 
     public TestHost(
@@ -82,6 +83,11 @@ public final class TestHost implements Host {
 
     public void setClockAhead(Duration ahead) {
         clockAheadNs = ahead.toNanos();
+    }
+
+    /** Makes every job take so many times as long. */
+    public void starve(int times) {
+        slowdown = times;
     }
 
     public void crash() {
@@ -150,7 +156,7 @@ public final class TestHost implements Host {
 
     @Override
     public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
-        after(Duration.ofMillis(1 + random.nextInt(5)), () -> then.accept(job.get()));
+        after(Duration.ofMillis(1 + random.nextInt(5)).multipliedBy(slowdown), () -> then.accept(job.get()));
     }
 
     @Override

@@ -152,13 +152,12 @@ final class Attempt {
             return Optional.empty();
         }
         quorumNs = Math.min(quorumNs, nowNs);
-        long graceNs = parts.turns().patienceNs() / 2;
-        if (proposal != null) {
-            // A member is slow only by comparison: under load it gets as long again as the quorum took.
-            graceNs = Math.max(graceNs, quorumNs - roundBeganNs);
-        } else if (suspectUntilNs[chosen.getLast()] <= nowNs) {
-            graceNs = 0;
+        if (proposal == null && suspectUntilNs[chosen.getLast()] <= nowNs) {
+            return Optional.of(chosen);
         }
+        // A member is slow only by comparison: it gets at least as long again as the quorum took.
+        long graceNs = Math.max(parts.turns().patienceNs() / 2, proposal == null ? 0 : quorumNs - roundBeganNs);
+
         return nowNs >= quorumNs + graceNs ? Optional.of(chosen) : Optional.empty();
     }
 
@@ -235,6 +234,6 @@ final class Attempt {
         confirmations.clear();
         roundBeganNs = parts.nowNs();
         quorumNs = NEVER;
-        retryNs = roundBeganNs + 2 * parts.turns().patienceNs();
+        retryNs = roundBeganNs + 2 * parts.turns().retryNs();
     }
 }

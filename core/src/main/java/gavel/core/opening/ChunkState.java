@@ -48,6 +48,9 @@ final class ChunkState {
     /** When an opener last showed that it was at work on it. */
     long attendedNs = Long.MIN_VALUE;
 
+    /** A bit for each validator that has done so. */
+    long openers;
+
     /** When its combination was last asked for. */
     long wantedNs = Long.MIN_VALUE;
 
@@ -64,6 +67,7 @@ final class ChunkState {
     void attend(int opener, Class<?> kind, long nowNs) {
         if (signs.add(new Sign(opener, kind))) {
             attendedNs = nowNs;
+            openers |= 1L << opener;
         }
     }
 
@@ -71,5 +75,6 @@ final class ChunkState {
         held = true;
         offers.clear();
         signs.clear();
+        openers = 0;
     }
 }

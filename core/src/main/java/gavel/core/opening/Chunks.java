@@ -117,7 +117,9 @@ final class Chunks {
 
     private void hold(ChunkState state) {
         state.hold();
-        unheld.remove(state.id);
+        if (unheld.remove(state.id) != null) {
+            turns.finished(state);
+        }
     }
 
     /** The chunks of a lane that have become whole since this was last asked. */

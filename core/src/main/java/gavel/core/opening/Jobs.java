@@ -1,6 +1,7 @@
 package gavel.core.opening;
 
 import gavel.core.Host;
+import gavel.protocol.opening.ChunkId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class Jobs {
     private record Key(Line line, Record subject) {}
 
     private final Host host;
+    private final Durations durations;
     private final Line urgent;
     private final Supplier<Host.Priority> priority;
     private final SequencedMap<Line, SequencedMap<Record, Plan>> waiting = new LinkedHashMap<>();
@@ -52,6 +54,7 @@ final class Jobs {
 
     Jobs(Host host, int self, Supplier<Host.Priority> priority) {
         this.host = host;
+        this.durations = new Durations(host);
         this.urgent = new Line(Step.UNBLIND, self);
         this.priority = priority;
     }
@@ -79,6 +82,11 @@ final class Jobs {
         return running.size() >= 2 * host.workers();
     }
 
+    /** How long a job on a chunk has lately taken, which on a starved machine is far more than its arithmetic. */
+    long typicalNs() {
+        return durations.typicalNs();
+    }
+
     void stop() {
         stopped = true;
         waiting.clear();
@@ -100,8 +108,12 @@ final class Jobs {
 
     private <T> void start(Key key, Job<T> job) {
         running.add(key);
+        long beganNs = host.monotonicNs();
         host.work(priority.get(), job.work(), result -> {
             running.remove(key);
+            if (key.subject() instanceof ChunkId) {
+                durations.ended(beganNs);
+            }
             if (!stopped) {
                 job.then().accept(result);
                 startMore();

@@ -81,7 +81,7 @@ final class Keeper {
 
     /** Asks one peer after another for each combination that is overdue, the oldest first. */
     void fetchOverdue() {
-        long longAgoNs = parts.nowNs() - parts.turns().patienceNs();
+        long longAgoNs = parts.nowNs() - parts.turns().retryNs();
         parts.chunks().unheld().stream()
                 .filter(state -> parts.turns().readyNs(state) <= longAgoNs)
                 .limit(MAX_WANTED)

@@ -17,7 +17,7 @@ final class Opener {
 
     private static final int MAX_TAKEN_OVER = 8;
     /** When this validator is behind, the others most likely are too, and taking their chunks only adds work. */
-    private static final int BUSY_PATIENCE = 8;
+    private static final int BUSY_PATIENCE = 4;
 
     private final Parts parts;
     private final Consumer<ChunkState> review;
@@ -45,11 +45,10 @@ final class Opener {
         }
         long able = parts.turns().able();
         long nowNs = parts.nowNs();
+        long patienceNs = parts.turns().patienceNs() * (parts.jobs().busy() ? BUSY_PATIENCE : 1);
         List<ChunkState> due = new ArrayList<>();
         for (ChunkState state : parts.chunks().unheld()) {
-            if (nowNs >= dueNs(state, Turns.place(state, able))
-                    && !state.accepting
-                    && !attempts.containsKey(state.id)) {
+            if (nowNs >= dueNs(state, able, patienceNs) && !state.accepting && !attempts.containsKey(state.id)) {
                 due.add(state);
             }
         }
@@ -65,8 +64,11 @@ final class Opener {
         List.copyOf(attempts.values()).forEach(Attempt::tick);
     }
 
-    private long dueNs(ChunkState state, int place) {
-        long patienceNs = parts.turns().patienceNs() * (parts.jobs().busy() ? BUSY_PATIENCE : 1);
-        return Math.max(parts.turns().readyNs(state) + place * patienceNs, state.attendedNs + patienceNs);
+    /** Each opener ahead that is already at work makes the wait longer, so that openers do not pile up on one chunk. */
+    private long dueNs(ChunkState state, long able, long patienceNs) {
+        int atWork = Math.max(1, Long.bitCount(state.openers & state.ahead & able));
+        return Math.max(
+                parts.turns().readyNs(state) + Turns.place(state, able) * patienceNs,
+                state.attendedNs + atWork * patienceNs);
     }
 }

@@ -69,9 +69,9 @@ public final class Opening {
         if (self.shard() == 0) {
             Tables.putReserves(self.store(), auction.id(), auction.reserves());
         }
-        Turns turns = new Turns(self, auction);
-        Jobs jobs =
-                new Jobs(self.host(), self.validator(), this::priority);
+
+        Jobs jobs = new Jobs(self.host(), self.validator(), this::priority);
+        Turns turns = new Turns(self, auction, jobs);
         Chunks chunks = new Chunks(self, auction, lanes, jobs, turns);
         Blinds blinds = new Blinds(self, auction);
         Inbox inbox = new Inbox(
@@ -161,7 +161,8 @@ public final class Opening {
 
     /** A job keeps the priority that it starts with, so this rises at the close and does not wait for the cut. */
     private Priority priority() {
-        boolean closed = parts.turns().hurried() || self.host().wallNs() >= auction.listing().closeNs();
+        boolean closed = parts.turns().hurried()
+                || self.host().wallNs() >= auction.listing().closeNs();
         return closed ? Priority.NORMAL : Priority.BACKGROUND;
     }
 

@@ -83,7 +83,7 @@ final class Releaser {
     void tick() {
         if (sealed != null
                 && !isOpen()
-                && parts.nowNs() - askedNs >= parts.turns().patienceNs()) {
+                && parts.nowNs() - askedNs >= parts.turns().retryNs()) {
             askedNs = parts.nowNs();
             self.liveness().living().forEach(validator -> self.send(validator, new WantRelease(auction.id())));
         }

@@ -13,15 +13,22 @@ import java.time.Duration;
  */
 final class Turns {
     private static final Domain ORDER = new Domain("opener-order");
-    private static final long PATIENCE_NS = Duration.ofMillis(1500).toNanos();
-    private static final long EARLY_PATIENCE_NS = Duration.ofSeconds(2).toNanos();
+    private static final long RETRY_NS = Duration.ofMillis(250).toNanos();
+    private static final long EARLY_RETRY_NS = Duration.ofSeconds(2).toNanos();
+    private static final long MAX_PATIENCE_NS = Duration.ofSeconds(5).toNanos();
+    /** A chunk takes five jobs, one after another, and not all are alike. */
+    private static final int JOBS_FOR_A_CHUNK = 10;
 
     private final Self self;
     private final Auction auction;
+    private final Jobs jobs;
+    private final Durations chunks;
     private long liars;
     private long sinceNs;
 
-    Turns(Self self, Auction auction) {
+    Turns(Self self, Auction auction, Jobs jobs) {
+        this.jobs = jobs;
+        this.chunks = new Durations(self.host());
         this.self = self;
         this.auction = auction;
         restart();
@@ -70,14 +77,29 @@ final class Turns {
         return auction.cut(self.shard()).isPresent();
     }
 
-    /** How long one validator is given for one step. */
+    /** How long to wait for an answer before asking again, which costs next to nothing. */
+    long retryNs() {
+        return hurried() ? RETRY_NS : EARLY_RETRY_NS;
+    }
+
+    /**
+     * How long an opener may show no progress before its work is done again. That is costly, so an opener is slow only
+     * by comparison with other chunks and with this validator's own jobs: when all are slow, more openers are no help.
+     */
     long patienceNs() {
-        return hurried() ? PATIENCE_NS : EARLY_PATIENCE_NS;
+        long usualNs = Math.max(2 * chunks.typicalNs(), JOBS_FOR_A_CHUNK * jobs.typicalNs());
+        return Math.clamp(usualNs, retryNs(), MAX_PATIENCE_NS);
+    }
+
+    /** Notes how long a chunk took to get its combination. */
+    void finished(ChunkState state) {
+        chunks.ended(readyNs(state));
     }
 
     /** Starts every chunk's clock again, because what can be done has changed. */
     void restart() {
         sinceNs = self.host().monotonicNs();
+        chunks.forget();
     }
 
     /** Since when the chunk could have been worked on. */

@@ -21,8 +21,15 @@ import java.util.function.Consumer;
  * validator computes its own part and checks the rest. It needs nobody: whatever does not come, it computes itself.
  */
 final class Unblinder {
-    /** How long each validator ahead of this one is given, when this one has nothing else to do. */
+    /** How long each validator ahead of this one is given at least, once no more keys are arriving. */
     private static final long TURN_NS = Duration.ofMillis(100).toNanos();
+
+    private static final long MAX_TURN_NS = Duration.ofSeconds(1).toNanos();
+    /** On a starved machine a turn is as long as so many checks of keys, which is about one computation of them. */
+    private static final int JOBS_IN_A_TURN = 6;
+    /** A liar could send its keys one at a time, so arrivals put off the first turn only for so long. */
+    private static final int MAX_TURNS_PUT_OFF = 10;
+
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
@@ -32,6 +39,7 @@ final class Unblinder {
     private final Self self;
     private final List<Peer> others;
     private final Consumer<ChunkState> onProgress;
+    private long arrivedNs = Long.MIN_VALUE;
 
     Unblinder(Parts parts, Consumer<ChunkState> onProgress) {
         this.parts = parts;
@@ -59,9 +67,9 @@ final class Unblinder {
         }
         long able = parts.turns().able();
         long nowNs = parts.nowNs();
+        long turnNs = Math.clamp(JOBS_IN_A_TURN * parts.jobs().typicalNs(), TURN_NS, MAX_TURN_NS);
         List<ChunkState> due = parts.chunks().locked().stream()
-                .filter(state ->
-                        !state.accepting && nowNs >= parts.turns().readyNs(state) + Turns.place(state, able) * TURN_NS)
+                .filter(state -> !state.accepting && nowNs >= dueNs(state, Turns.place(state, able), turnNs))
                 .sorted(Comparator.comparingInt(state -> Turns.place(state, able)))
                 .toList();
         for (int i = 0; i < due.size() && !parts.jobs().busy(); i++) {
@@ -74,8 +82,16 @@ final class Unblinder {
         if (state.locked == null) {
             parts.inbox().take(sender, state.id, Keys.class);
         } else if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
+            arrivedNs = parts.nowNs();
             parts.jobs().add(Step.CHECK_KEYS, sender, state.id, () -> check(state, sender));
         }
+    }
+
+    private long dueNs(ChunkState state, int place, long turnNs) {
+        long readyNs = parts.turns().readyNs(state);
+        return place == 0
+                ? readyNs
+                : Math.clamp(arrivedNs, readyNs, readyNs + MAX_TURNS_PUT_OFF * turnNs) + place * turnNs;
     }
 
     private void queue(ChunkState state, int place) {

@@ -40,7 +40,7 @@ final class Unlocker {
                             blind -> submit.accept(new Command.PublishBlind(blind)));
         }
         if (parts.chunks().allHeld() && !auction.held(self.shard()) && parts.nowNs() >= voteAgainNs) {
-            voteAgainNs = parts.nowNs() + 2 * parts.turns().patienceNs();
+            voteAgainNs = parts.nowNs() + 2 * parts.turns().retryNs();
             Held held = new Held(auction.id(), self.vote(ballot.statement()));
             self.store().afterSync(() -> self.broadcast(held));
             offerCertificate();

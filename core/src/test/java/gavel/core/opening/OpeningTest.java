@@ -58,6 +58,24 @@ class OpeningTest {
     }
 
     @Test
+    void openersDoNotPileUpWhenEveryMachineIsStarved() {
+        all.living().forEach(member -> member.host.starve(200));
+        all.close();
+        all.assertOpensWithin(ofSeconds(30));
+        assertThat(all.sent(Propose.class).stream()
+                        .filter(sent -> sent.to() == 1)
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(7);
+    }
+
+    @Test
+    void oneStarvedMachineHoldsNobodyUp() {
+        all.member(3).host.starve(1000);
+        all.close();
+        all.assertOpensWithin(ofSeconds(1), 1, 2, 4, 5, 6, 7);
+    }
+
+    @Test
     void fallsSilentWhenDone() {
         all.close();
         all.assertOpensWithin(ofSeconds(1));
