@@ -90,12 +90,12 @@ public final class Node implements AutoCloseable {
             throw e;
         }
         LOG.info(
-                "gavel {} is validator {} of {} (cluster {}), at {}",
+                "gavel {} is validator {} of {} (cluster {}), with peers on port {} and clients on {}",
                 Release.VERSION,
                 self,
                 cluster.roster().name(),
                 cluster.id(),
-                site.endpoint(self));
+                site.endpoint(self).peerPort(), site.endpoint(self).apiPort());
     }
 
     /** Returns once both ports are open. Recovery goes on after that. */

@@ -187,7 +187,7 @@ final class Link {
     }
 
     private void report(String why) {
-        if (!bulk && !why.equals(problem)) {
+        if (!bulk && !why.equals(problem) && !sockets.isClosed()) {
             LOG.info("validator {} is out of reach: {}", peer, why);
         }
         problem = why;

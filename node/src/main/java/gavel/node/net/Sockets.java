@@ -92,7 +92,8 @@ final class Sockets implements AutoCloseable {
         while (root.getCause() != null) {
             root = root.getCause();
         }
-        return Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
+        // Native errors begin with the name of the system call.
+return Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName()).replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
     }
 
     void listen() throws IOException {
@@ -111,7 +112,11 @@ final class Sockets implements AutoCloseable {
         channels.add(bound.channel());
     }
 
-    void dial(Link link) {
+    boolean isClosed() {
+return closed;
+}
+
+void dial(Link link) {
         if (closed) {
             return;
         }

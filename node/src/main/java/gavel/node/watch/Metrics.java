@@ -1,5 +1,6 @@
 package gavel.node.watch;
 
+import gavel.crypto.group.Group;
 import gavel.core.Host.Priority;
 import gavel.node.host.Workers;
 import gavel.node.net.Network;
@@ -45,6 +46,7 @@ public final class Metrics {
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         gauge("peak_memory_bytes", "The most memory that the process has had resident", Metrics::peakMemoryBytes);
+flag("vector_kernel", "Whether curve arithmetic runs on vector instructions", Group::usesVectors);
     }
 
     public void synced(long tookNs) {
