@@ -95,7 +95,8 @@ public final class Node implements AutoCloseable {
                 self,
                 cluster.roster().name(),
                 cluster.id(),
-                site.endpoint(self).peerPort(), site.endpoint(self).apiPort());
+                site.endpoint(self).peerPort(),
+                site.endpoint(self).apiPort());
     }
 
     /** Returns once both ports are open. Recovery goes on after that. */

@@ -140,7 +140,7 @@ public final class KeyCeremony {
         listener = statement -> unsaved |= ceremony.receive(statement);
         unsaved = true;
         int said = 0;
-long repeatAtNs = System.nanoTime() + REPEAT.toNanos();
+        long repeatAtNs = System.nanoTime() + REPEAT.toNanos();
         String reported = "";
         while (true) {
             Outcome outcome = ceremony.outcome();

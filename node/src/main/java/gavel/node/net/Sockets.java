@@ -93,7 +93,8 @@ final class Sockets implements AutoCloseable {
             root = root.getCause();
         }
         // Native errors begin with the name of the system call.
-return Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName()).replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+        return Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName())
+                .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
     }
 
     void listen() throws IOException {
@@ -113,10 +114,10 @@ return Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleNa
     }
 
     boolean isClosed() {
-return closed;
-}
+        return closed;
+    }
 
-void dial(Link link) {
+    void dial(Link link) {
         if (closed) {
             return;
         }

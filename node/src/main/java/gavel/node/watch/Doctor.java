@@ -130,7 +130,7 @@ public final class Doctor {
         } else if (!health.active()) {
             find("process", Level.FAIL, "it is recovering, which needs %d others to be up", cluster.quorum() - 1);
         } else if (health.refilling()) {
-            find("process", Level.WARN, "it is refilling an empty disk");
+            find("process", Level.WARN, "it is voting, and still fetching what it missed or lost");
         } else {
             find("process", Level.OK, "it is voting, at log height %d", health.logHeight());
         }

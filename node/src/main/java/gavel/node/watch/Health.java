@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * What one process says of itself. It is public, so it says nothing of bids or accounts.
  *
  * @param active whether it has finished recovery
- * @param refilling whether it started on an empty disk and is still fetching what it had held
+ * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param voting how many processes of its shard it hears voting, itself included
  * @param clockAheadMs how far its clock is ahead of the median of those that it hears
  */

@@ -1,7 +1,7 @@
 package gavel.node.watch;
 
-import gavel.crypto.group.Group;
 import gavel.core.Host.Priority;
+import gavel.crypto.group.Group;
 import gavel.node.host.Workers;
 import gavel.node.net.Network;
 import gavel.node.store.DiskStore;
@@ -46,7 +46,7 @@ public final class Metrics {
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         gauge("peak_memory_bytes", "The most memory that the process has had resident", Metrics::peakMemoryBytes);
-flag("vector_kernel", "Whether curve arithmetic runs on vector instructions", Group::usesVectors);
+        flag("vector_kernel", "Whether curve arithmetic runs on vector instructions", Group::usesVectors);
     }
 
     public void synced(long tookNs) {
@@ -57,7 +57,7 @@ flag("vector_kernel", "Whether curve arithmetic runs on vector instructions", Gr
         flag("active", "Whether recovery has ended", () -> monitor.health().active());
         flag(
                 "refilling",
-                "Whether an empty disk is still being refilled",
+                "Whether it has yet to fetch all that it may once have held",
                 () -> monitor.health().refilling());
         flag("ready", "Whether /health/ready passes", () -> monitor.health().ready());
         gauge(

@@ -74,7 +74,7 @@ public final class Monitor {
             LOG.info("recovery has ended; voting from log height {}", now.logHeight());
         }
         if (before.refilling() && !now.refilling()) {
-            LOG.info("the empty disk has been refilled");
+            LOG.info("the store holds all that this process may once have held");
         }
         if (before.active() && now.voting() < now.quorum() && before.voting() >= now.quorum()) {
             LOG.warn("only {} validators are heard voting, and {} are needed", now.voting(), now.quorum());
