@@ -1,8 +1,11 @@
 package gavel.cli;
 
+import gavel.client.sheet.Sheet;
 import gavel.protocol.file.Json;
 import java.io.Console;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
@@ -54,6 +57,15 @@ public abstract class Action implements Callable<Integer> {
     /** Tells a person how the work is going. */
     protected final void note(String line) {
         spec.commandLine().getErr().println(line);
+    }
+
+    /** Reads a CSV or xlsx file, and names the columns that it has no use for. */
+    protected final <T> List<T> rows(Sheet.Layout<T> layout, Path file) {
+        Sheet<T> sheet = layout.read(file);
+        if (!sheet.ignored().isEmpty()) {
+            note("Columns not used: " + String.join(", ", sheet.ignored()));
+        }
+        return sheet.rows();
     }
 
     /** A progress bar, which shows only on a terminal. */

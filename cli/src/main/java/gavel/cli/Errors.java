@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.client.ClusterException;
 import gavel.protocol.file.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +49,7 @@ final class Errors {
             case FileAlreadyExistsException e -> new Failure(Exit.BAD_INPUT, e.getFile() + " already exists");
             case AccessDeniedException e ->
                 new Failure(Exit.BAD_INPUT, "permission to use " + e.getFile() + " is denied");
+            case ClusterException e -> new Failure(e.isRefusal() ? Exit.FAILED : Exit.UNAVAILABLE, message(e));
             case IllegalArgumentException e -> new Failure(Exit.BAD_INPUT, message(e));
             case TimeoutException _ -> new Failure(Exit.UNAVAILABLE, "no answer came in time");
             case IOException e -> new Failure(Exit.FAILED, message(e));

@@ -1,13 +1,21 @@
 package gavel.cli;
 
 import gavel.cli.audit.AuditCommand;
+import gavel.cli.exchange.ExchangeCommand;
 import gavel.cli.rehearsal.ClusterCommand;
 import gavel.cli.rehearsal.DemoCommand;
 import gavel.cli.rehearsal.RehearseCommand;
 import gavel.cli.rehearsal.WorkloadCommand;
+import gavel.cli.trade.AccountCommand;
+import gavel.cli.trade.AuctionCommand;
+import gavel.cli.trade.BidCommand;
 import gavel.cli.validator.ValidatorCommand;
+import gavel.client.sheet.Decimals;
 import gavel.node.Jvm;
 import gavel.node.Release;
+import gavel.protocol.Money;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,8 +36,11 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             WorkloadCommand.class,
             RehearseCommand.class,
+            AccountCommand.class,
+            AuctionCommand.class,
+            BidCommand.class,
+            ExchangeCommand.class,
             ValidatorCommand.class,
-            HandOverCommand.class,
             SimulateCommand.class,
             AuditCommand.class,
         })
@@ -49,19 +60,30 @@ public final class Gavel {
 
     public static void main(String[] args) {
         Jvm.loadVectorApi();
-        System.exit(commandLine().execute(args));
+        // CSV and JSON are UTF-8 whatever the locale.
+        PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        System.exit(commandLine().setOut(out).execute(args));
     }
 
     /** A fresh parser. Tests set its output and error writers, and execute it. */
     public static CommandLine commandLine() {
         CommandLine line = new CommandLine(new Gavel())
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Money.class, Gavel::money)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setParameterExceptionHandler(Errors::misused)
                 .setExecutionExceptionHandler((error, command, _) -> Errors.failed(error, command));
         line.getCommandSpec().version("gavel " + Release.VERSION);
         return line;
+    }
+
+    private static Money money(String text) {
+        try {
+            return Decimals.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     static boolean wantsJson(CommandLine command) {

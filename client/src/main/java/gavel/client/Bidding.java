@@ -4,13 +4,17 @@ import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Sends entries to one auction and shard until each has a verified receipt, or cannot get one. Thread-safe. */
 public final class Bidding {
@@ -61,6 +65,27 @@ public final class Bidding {
         return fates;
     }
 
+    /** Asks 2q - n validators for receipts, without sending the entries. Each is Acknowledged, or else Unknown. */
+    public CompletableFuture<List<Fate>> lookUp(Entries entries) {
+        return Paging.inRuns(entries.count(), Limits.SLOTS, (from, to) -> {
+            Entries run = entries.slice(from, to);
+            Object[] slots = IntStream.range(0, run.count())
+                    .mapToObj(i -> run.slot(auction, shard, i))
+                    .toArray();
+            Call call = Call.post(Urls.receipts(auction), Wire.concat(slots));
+            return Futures.map(
+                    new Inquiry<>(client, shard, call, reply -> receipts(run, reply.as(Answers.class)))
+                            .agreed(_ -> true),
+                    views -> IntStream.range(0, run.count())
+                            .mapToObj(i -> views.stream()
+                                    .map(view -> view.get(i))
+                                    .filter(Fate.Acknowledged.class::isInstance)
+                                    .findFirst()
+                                    .orElseGet(Fate.Unknown::new))
+                            .toList());
+        });
+    }
+
     /** One request to one validator, with no retry. The answers are that validator's word, unverified. */
     public CompletableFuture<Answers> post(int validator, Entries entries) {
         return client.call(validator, shard, call(entries.bytes())).thenApply(reply -> reply.as(Answers.class));
@@ -93,6 +118,22 @@ public final class Bidding {
     /** By this machine's clock, which may be wrong: it times hedges, and alone never stops a bid. */
     long untilCloseNs() {
         return closeNs - Times.nowNs();
+    }
+
+    private List<Fate> receipts(Entries entries, Answers answers) {
+        Reader.verified(answers, answers.answers().size() == entries.count());
+        List<Fate> fates = new ArrayList<>();
+        for (Answers.Answer answer : answers.answers()) {
+            if (answer instanceof Answers.Acknowledged acknowledged) {
+                Receipt receipt = answers.receipt(acknowledged);
+                boolean sound = receipt.names(auction, shard, entries.leaf(fates.size()))
+                        && certificates().verify(receipt.next()).join();
+                fates.add(new Fate.Acknowledged(Reader.verified(receipt, sound)));
+            } else {
+                fates.add(new Fate.Unknown());
+            }
+        }
+        return fates;
     }
 
     private void flush() {

@@ -1,12 +1,17 @@
 package gavel.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /** What {@link CompletableFuture} lacks. */
 public final class Futures {
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
+
     private Futures() {}
 
     /** Every result, in order, once there are all. */
@@ -15,6 +20,21 @@ public final class Futures {
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
         var _ = all.whenComplete((_, _) -> futures.forEach(future -> future.cancel(false)));
         return all;
+    }
+
+    /** Blocks for the cluster's answer, for half a minute at most. It throws {@link ClusterException} if none comes. */
+    public static <T> T await(CompletableFuture<T> answer) {
+        try {
+            return answer.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+        } catch (CompletionException e) {
+            throw switch (cause(e)) {
+                case RuntimeException cause -> cause;
+                case TimeoutException _ ->
+                    new ClusterException(
+                            false, "no answer came in " + PATIENCE.toSeconds() + " s: too few validators may be up");
+                default -> e;
+            };
+        }
     }
 
     /** Like {@code thenApply}, but cancelling or timing out the result cancels {@code source} too. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -18,6 +19,22 @@ final class Paging {
             Function<P, Optional<Integer>> next) {
         List<T> all = new ArrayList<>();
         return Futures.map(each(0, fetch, page -> all.addAll(items.apply(page)), next), _ -> List.copyOf(all));
+    }
+
+    /** Asks about {@code count} things, at most {@code size} at a time, and joins the answers. */
+    static <T> CompletableFuture<List<T>> inRuns(
+            int count, int size, BiFunction<Integer, Integer, CompletableFuture<List<T>>> fetch) {
+        record Run<T>(List<T> answers, int end) {}
+        if (count == 0) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return list(
+                from -> {
+                    int end = Math.min(count, from + size);
+                    return Futures.map(fetch.apply(from, end), answers -> new Run<>(answers, end));
+                },
+                Run::answers,
+                run -> Optional.of(run.end()).filter(end -> end < count));
     }
 
     static <C, P> CompletableFuture<Void> each(

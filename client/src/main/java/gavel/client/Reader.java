@@ -7,6 +7,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.api.Pass;
@@ -49,6 +50,17 @@ public final class Reader {
     /** One process's own word, unverified. */
     public CompletableFuture<Status> status(int validator, int shard) {
         return client.call(validator, shard, Call.get(Urls.STATUS)).thenApply(reply -> reply.as(Status.class));
+    }
+
+    /** The time by the validators' clocks: the middle one of 2q - n. It is a guide, and nothing proves it. */
+    public CompletableFuture<Long> clockNs() {
+        return Futures.map(
+                inquire(
+                                0,
+                                Call.get(Urls.STATUS),
+                                reply -> reply.as(Status.class).clockNs() - Times.nowNs())
+                        .agreed(_ -> true),
+                aheadNs -> Times.nowNs() + aheadNs.stream().sorted().toList().get(aheadNs.size() / 2));
     }
 
     /** Every auction, oldest first. */
@@ -150,12 +162,15 @@ public final class Reader {
         return new Revealed(client, trusted).fates(shard, slots);
     }
 
-    /** An account's balance. {@code key} is the account's or the exchange's. */
-    public CompletableFuture<Balance> balance(String account, SigningKey key) {
+    /** One account. {@code key} is its present one, or the exchange's. */
+    public CompletableFuture<AccountInfo> account(String account, SigningKey key) {
         Call call = signed(Urls.account(Names.check("account", account)), key);
         return Futures.map(
-                ask(cluster.shardOf(account), call, Balance.class).agreed(balance -> balance.withHeld(Money.ZERO)),
-                Reader::withMiddleHeld);
+                ask(cluster.shardOf(account), call, AccountInfo.class)
+                        .agreed(info -> new AccountInfo(info.balance().withHeld(Money.ZERO), info.admissions())),
+                views -> new AccountInfo(
+                        withMiddleHeld(views.stream().map(AccountInfo::balance).toList()),
+                        views.getFirst().admissions()));
     }
 
     /**

@@ -63,17 +63,7 @@ record Revealed(Client client, Summary trusted) {
     }
 
     CompletableFuture<List<Fate>> fates(int shard, List<Digest> slots) {
-        if (slots.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        record Run(List<Fate> fates, int end) {}
-        return Paging.list(
-                from -> {
-                    int end = Math.min(slots.size(), from + Limits.SLOTS);
-                    return Futures.map(someFates(shard, slots.subList(from, end)), fates -> new Run(fates, end));
-                },
-                Run::fates,
-                run -> Optional.of(run.end()).filter(end -> end < slots.size()));
+        return Paging.inRuns(slots.size(), Limits.SLOTS, (from, to) -> someFates(shard, slots.subList(from, to)));
     }
 
     /** One validator's proofs settle the slots that are in. Only the others need agreement. */

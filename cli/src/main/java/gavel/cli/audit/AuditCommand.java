@@ -1,6 +1,7 @@
 package gavel.cli.audit;
 
 import gavel.cli.Action;
+import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.audit.Audit;

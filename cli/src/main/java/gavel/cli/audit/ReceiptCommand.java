@@ -1,6 +1,7 @@
 package gavel.cli.audit;
 
 import gavel.cli.Action;
+import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
 import gavel.client.audit.Complaint;
 import gavel.client.audit.Export;

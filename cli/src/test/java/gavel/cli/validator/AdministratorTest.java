@@ -95,7 +95,7 @@ class AdministratorTest {
 
         Cluster second = succeed();
         Client next = connect(second);
-        assertThat(next.reader().balance("anna", ANNA).join().free()).isEqualTo(new Money(50_000 - BIDS));
+        assertThat(next.reader().account("anna", ANNA).join().balance().free()).isEqualTo(new Money(50_000 - BIDS));
         assertThat(rows(next.reader(), holdAuction(next))).hasSize(BIDS);
 
         stop("1/a/validator-0.json", "1/b/validator-0.json", "1/c/validator-0.json");
@@ -188,7 +188,7 @@ class AdministratorTest {
 
         KeyFile.write(folder.resolve("exchange.key"), EXCHANGE);
         for (int repeat = 0; repeat < 2; repeat++) {
-            ok("hand-over --cluster @1/a/cluster.json --key @exchange.key --to @2/a/cluster.json");
+            ok("exchange hand-over --cluster @1/a/cluster.json --key @exchange.key --to @2/a/cluster.json");
         }
         return second;
     }

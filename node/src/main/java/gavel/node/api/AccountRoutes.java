@@ -3,11 +3,13 @@ package gavel.node.api;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Account;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Order;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -58,7 +60,8 @@ final class AccountRoutes {
                     .orElseThrow(() -> isExchange(key)
                             ? new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled")
                             : new Problem(Problem.Kind.FORBIDDEN, "no account " + name + " has this key"));
-            request.reply(balance(number));
+            request.reply(
+                    new AccountInfo(balance(number), admissions(backend.ledger().account(number))));
         });
     }
 
@@ -122,6 +125,22 @@ final class AccountRoutes {
         Account account = backend.ledger().account(number);
         long heldCents = backend.validator().heldCents(number);
         return Balance.of(account, new Money(Math.min(heldCents, account.free().cents())));
+    }
+
+    private List<AccountInfo.Admission> admissions(Account account) {
+        List<AccountInfo.Admission> admissions = new ArrayList<>();
+        for (Auction auction : backend.ledger().unsettled()) {
+            account.terms().stream()
+                    .map(Account.Terms::key)
+                    .filter(key -> auction.bidders().number(key) >= 0)
+                    .findFirst()
+                    .ifPresent(key -> admissions.add(new AccountInfo.Admission(
+                            auction.id(),
+                            key,
+                            new Money(auction.bidders()
+                                    .fundsCents(auction.bidders().number(key))))));
+        }
+        return admissions;
     }
 
     private boolean isHere(String account) {

@@ -104,7 +104,7 @@ class ApiTest {
         unfunded = bidding.sealer().bids(List.of(draft(BORIS, 300)), RANDOM);
         receipts = Futures.all(bidding.send(bids)).join();
         refusal = bidding.send(unfunded).getFirst().join();
-        whileBidding = reader.balance("anna", ANNA).join();
+        whileBidding = reader.account("anna", ANNA).join().balance();
         result = reader.result(auction).join();
         reader.end(auction).join();
     }
@@ -184,7 +184,7 @@ class ApiTest {
 
     @Test
     void anAccountCannotReadAnother() {
-        assertThatThrownBy(() -> reader.balance("anna", BORIS).join())
+        assertThatThrownBy(() -> reader.account("anna", BORIS).join())
                 .hasMessageContaining("no account anna has this key");
         assertThatThrownBy(() -> reader.balances(BORIS, Optional.empty()).join())
                 .hasMessageContaining("only the exchange");

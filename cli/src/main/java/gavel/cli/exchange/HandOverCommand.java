@@ -1,5 +1,8 @@
-package gavel.cli;
+package gavel.cli.exchange;
 
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.client.Client;
 import gavel.client.Handover;
 import gavel.client.Network;
 import gavel.protocol.Cluster;
@@ -8,7 +11,6 @@ import gavel.protocol.file.KeyFile;
 import gavel.protocol.ledger.Outcome;
 import gavel.wire.Digest;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,17 +21,11 @@ import picocli.CommandLine.Option;
             "End this cluster's log for good, and give its accounts and balances to the next cluster.",
             "No auction may be unsettled. If it is cut short, run it again."
         },
-        footer = "  gavel hand-over --cluster cluster.json --key exchange.key --to next/cluster.json")
-public final class HandOverCommand extends Action {
+        footer = "  gavel exchange hand-over --cluster cluster.json --key exchange.key --to next/cluster.json")
+final class HandOverCommand extends ExchangeAction {
     private static final int PATIENCE_S = 300;
 
     record HandedOver(Digest from, Digest to) {}
-
-    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "This cluster's file.")
-    private Path clusterFile;
-
-    @Option(names = "--key", required = true, paramLabel = "FILE", description = "The exchange's key.")
-    private Path keyFile;
 
     @Option(names = "--to", required = true, paramLabel = "FILE", description = "The next cluster's file.")
     private Path nextFile;
@@ -38,15 +34,11 @@ public final class HandOverCommand extends Action {
     private Path nextKeyFile;
 
     @Override
-    protected Exit run() throws Exception {
+    protected Exit run(Client old) throws Exception {
         Cluster next = ClusterFile.read(nextFile);
-        try (Network network = new Network(next);
-                Network old = new Network(ClusterFile.read(clusterFile))) {
+        try (Network network = new Network(next)) {
             Outcome outcome = new Handover(
-                            old.client(),
-                            KeyFile.read(keyFile),
-                            network.client(),
-                            KeyFile.read(Objects.requireNonNullElse(nextKeyFile, keyFile)))
+                            old, key(), network.client(), nextKeyFile == null ? key() : KeyFile.read(nextKeyFile))
                     .run()
                     .get(PATIENCE_S, TimeUnit.SECONDS);
             if (outcome instanceof Outcome.Refused refused) {

@@ -1,11 +1,11 @@
-package gavel.cli.audit;
+package gavel.cli;
 
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
-final class ClusterOption {
+public final class ClusterOption {
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
@@ -13,7 +13,7 @@ final class ClusterOption {
             description = "The cluster file.")
     private Path file;
 
-    Cluster read() {
+    public Cluster read() {
         return ClusterFile.read(file);
     }
 }

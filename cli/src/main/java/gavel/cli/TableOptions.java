@@ -1,0 +1,54 @@
+package gavel.cli;
+
+import gavel.client.sheet.Report;
+import gavel.protocol.file.DurableFiles;
+import gavel.wire.Digest;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a command whose result is a table. */
+public final class TableOptions {
+    /** Without it, Excel reads UTF-8 as the Windows code page. */
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private static final int SHOWN_SLOT_DIGITS = 12;
+
+    @Option(names = "--csv", description = "Print the table as CSV.")
+    private boolean csv;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Write the table to a CSV file for a spreadsheet.")
+    private @Nullable Path file;
+
+    /** Whether the table is for a person at a terminal, and not for a program. */
+    public boolean isText() {
+        return !csv && file == null;
+    }
+
+    /** A slot in full, or at a terminal enough of it to name it by. */
+    public String slot(Digest slot) {
+        return isText() ? slot.toString().substring(0, SHOWN_SLOT_DIGITS) : slot.toString();
+    }
+
+    /** Prints {@code value} under --json. The summary is for people, so it stays out of CSV. */
+    public <T> void print(Action action, Object value, Report<T> report, List<T> rows, String summary) {
+        if (file != null) {
+            DurableFiles.writeSecret(file, (BYTE_ORDER_MARK + report.csv(rows)).getBytes(StandardCharsets.UTF_8));
+        }
+        action.print(value, out -> {
+            if (isText() && !rows.isEmpty()) {
+                report.text(rows, out);
+            }
+            if (csv) {
+                out.print(report.csv(rows));
+            } else if (!summary.isEmpty()) {
+                out.println(summary);
+            }
+        });
+        if (file != null) {
+            action.note("Wrote " + Words.count(rows.size(), "row") + " to " + file + ".");
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package gavel.cli;
+
+import gavel.client.Times;
+import gavel.protocol.Money;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.stream.Stream;
+
+/** Counts, sums and times as people read them. */
+public final class Words {
+    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ssxxx");
+    private static final DateTimeFormatter STAMP = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSSxxx");
+
+    private Words() {}
+
+    public static String count(long count, String noun) {
+        return count + " " + noun + (count == 1 ? "" : "s");
+    }
+
+    /** Not a {@link Money}: a sum over many accounts may be more than one can hold. */
+    public static String sum(Stream<Money> amounts) {
+        return amounts.map(amount -> BigDecimal.valueOf(amount.cents(), 2))
+                .reduce(BigDecimal.valueOf(0, 2), BigDecimal::add)
+                .toPlainString();
+    }
+
+    /** To the second, in this machine's zone, with its offset. */
+    public static String time(long timeNs) {
+        return TIME.format(Times.instant(timeNs).atZone(ZoneId.systemDefault()));
+    }
+
+    /** The same to the microsecond. */
+    public static String stamp(long timeNs) {
+        return STAMP.format(Times.instant(timeNs).atZone(ZoneId.systemDefault()));
+    }
+
+    public static String span(Duration span) {
+        return span.toHours() > 0
+                ? "%d h %02d min".formatted(span.toHours(), span.toMinutesPart())
+                : "%d min %02d s".formatted(span.toMinutes(), span.toSecondsPart());
+    }
+}

@@ -1,0 +1,136 @@
+package gavel.cli.exchange;
+
+import gavel.cli.Exit;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.Imports;
+import gavel.client.Times;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Instruction;
+import gavel.wire.Digest;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The orders that list and cancel auctions. */
+final class AuctionOrders {
+    private static final String REASON = "Why, in one line. Everyone can read it.";
+
+    private AuctionOrders() {}
+
+    abstract static class Offering extends ExchangeAction {
+        record Listed(boolean changed, Digest auction, String name, long closeNs, int lots) {}
+
+        @Parameters(
+                paramLabel = "FILE",
+                description = "CSV or xlsx, with columns lot and reserve, and optionally deposit, lowest and highest.")
+        private Path file;
+
+        @Option(names = "--name", required = true, paramLabel = "NAME", description = "The auction's name.")
+        private String name;
+
+        @Option(
+                names = "--close",
+                required = true,
+                paramLabel = "TIME",
+                description = "Such as '2027-03-01 11:00 Europe/Berlin', 2027-03-01T11:00+01:00, or +10m from now.")
+        private String close;
+
+        /** Runs once the file and the time have passed every check. */
+        abstract void makeWay(Client client, Listing listing);
+
+        @Override
+        protected final Exit run(Client client) {
+            List<Imports.Offered> lots = rows(Imports.LOTS, file);
+            Instant now = Times.instant(Futures.await(client.reader().clockNs()));
+            Instant closeAt = CloseTime.parse(close, now);
+            Listing listing = new Listing(
+                    name,
+                    Times.toNs(closeAt),
+                    lots.stream().map(Imports.Offered::lot).toList());
+            if (!closeAt.isAfter(now)) {
+                throw new IllegalArgumentException("the close at %s has passed: the validators' clocks say %s"
+                        .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
+            }
+            makeWay(client, listing);
+            List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
+            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves));
+            Digest id = listing.id(client.cluster());
+            print(
+                    new Listed(changed, id, name, listing.closeNs(), lots.size()),
+                    out -> out.printf(
+                            changed
+                                    ? "Listed %s: %s with sealed reserves, close at %s.%nid %s%n"
+                                    : "%s was listed already, and keeps the reserves it had: %s, close at %s.%nid %s%n",
+                            name,
+                            Words.count(lots.size(), "lot"),
+                            Words.time(listing.closeNs()),
+                            id));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "List an auction. The reserves are sealed on this machine.",
+            footer = "  gavel exchange list lots.xlsx --name 2027-03-01 --close '2027-03-01 11:00 Europe/Berlin'")
+    static final class ListLots extends Offering {
+        @Override
+        void makeWay(Client client, Listing listing) {}
+    }
+
+    @Command(
+            name = "postpone",
+            description = "Cancel an auction and list it again with a new close. Traders then run 'gavel bid again'.",
+            footer = "  gavel exchange postpone lots.xlsx --name 2027-03-01 --close '2027-03-01 13:00 Europe/Berlin' "
+                    + "--reason 'Grid fault'")
+    static final class Postpone extends Offering {
+        @Option(names = "--reason", required = true, paramLabel = "TEXT", description = REASON)
+        private String reason;
+
+        @Override
+        void makeWay(Client client, Listing listing) {
+            List<AuctionInfo> all = Futures.await(client.reader().auctions());
+            AuctionInfo old = Futures.await(client.reader().auction(listing.name()));
+            Digest id = listing.id(client.cluster());
+            if (all.stream()
+                    .anyMatch(auction -> auction.hasEnded() && auction.id().equals(id))) {
+                throw new IllegalArgumentException(
+                        "these lots were listed with this close before: choose another close");
+            }
+            if (!old.id().equals(id)) {
+                logged(() -> client.exchange(key()).order(new Instruction.Cancel(old.id(), reason)));
+                note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
+            }
+        }
+    }
+
+    @Command(
+            name = "cancel",
+            description =
+                    "Cancel an auction before its close entry. No bid is opened, and every deposit is free again.",
+            footer = "  gavel exchange cancel 2027-03-01 --reason 'Grid fault'")
+    static final class Cancel extends ExchangeAction {
+        @Parameters(paramLabel = "AUCTION", description = "Its name or id.")
+        private String name;
+
+        @Option(names = "--reason", required = true, paramLabel = "TEXT", description = REASON)
+        private String reason;
+
+        @Override
+        protected Exit run(Client client) {
+            AuctionInfo auction = Futures.await(client.reader().auction(name));
+            return order(
+                    client,
+                    new Instruction.Cancel(auction.id(), reason),
+                    "Cancelled " + auction.name() + ". Every deposit is free again.",
+                    auction.name() + " was cancelled already.");
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package gavel.cli.exchange;
+
+import gavel.cli.AuctionOption;
+import gavel.cli.ClusterAction;
+import gavel.cli.Exit;
+import gavel.cli.TableOptions;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.sheet.Report;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Balance;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.Result;
+import gavel.wire.Digest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** What the exchange exports for its accounting. */
+final class Books {
+    private Books() {}
+
+    @Command(
+            name = "accounts",
+            description = "Show or export every account's balance.",
+            footer = "  gavel exchange accounts --out balances.csv")
+    static final class Accounts extends ExchangeAction {
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            List<Balance> balances = Futures.await(client.reader().balances(key(), Optional.empty())).stream()
+                    .sorted(Comparator.comparing(Balance::account))
+                    .toList();
+            Report<Balance> report = new Report<Balance>()
+                    .column("account", Balance::account)
+                    .column("free", Balance::free)
+                    .column("held", Balance::held)
+                    .column("charged", Balance::charged)
+                    .column("waiting_payouts", Balance::pendingPayouts)
+                    .column("paid_out", Balance::paidOut)
+                    .column("deposit", Balance::deposit)
+                    .column("suspended", balance -> balance.suspended() ? "yes" : "no");
+            if (!table.isText()) {
+                report.column("key", Balance::key).versioned();
+            }
+            table.print(
+                    this,
+                    balances,
+                    report,
+                    balances,
+                    "%s, with %s free and %s held."
+                            .formatted(
+                                    Words.count(balances.size(), "account"),
+                                    Words.sum(balances.stream().map(Balance::free)),
+                                    Words.sum(balances.stream().map(Balance::held))));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "settlement",
+            description = "Show or export what each winner was charged. The charges sum to the results' prices.",
+            footer = "  gavel exchange settlement --auction 2027-03-01 --out settlement.csv")
+    static final class Settlement extends ClusterAction {
+        record Charge(String account, int lots, Money charged) {
+            Charge plus(Charge other) {
+                return new Charge(account, lots + other.lots, charged.plus(other.charged));
+            }
+        }
+
+        record Shown(Digest auction, List<Charge> charges, String total) {}
+
+        @Mixin
+        private AuctionOption which;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            AuctionInfo auction = which.closed(client);
+            Futures.await(client.reader().end(auction.id()));
+            Result result = Futures.await(client.reader().result(auction.id())).result();
+            Map<String, Charge> byAccount = new TreeMap<>();
+            for (Offer sale :
+                    result.lots().stream().flatMap(lot -> lot.winner().stream()).toList()) {
+                byAccount.merge(sale.account(), new Charge(sale.account(), 1, sale.amount()), Charge::plus);
+            }
+            List<Charge> charges = List.copyOf(byAccount.values());
+            String total = Words.sum(charges.stream().map(Charge::charged));
+            Report<Charge> report = new Report<Charge>()
+                    .column("account", Charge::account)
+                    .column("lots", Charge::lots)
+                    .column("charged", Charge::charged);
+            table.print(
+                    this,
+                    new Shown(auction.id(), charges, total),
+                    table.isText() ? report : report.exportOf(auction.id()),
+                    charges,
+                    "%s is settled: %s charged to %s."
+                            .formatted(auction.name(), total, Words.count(charges.size(), "account")));
+            return Exit.OK;
+        }
+    }
+}

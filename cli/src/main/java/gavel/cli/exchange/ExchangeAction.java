@@ -1,0 +1,56 @@
+package gavel.cli.exchange;
+
+import gavel.cli.ClusterAction;
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.file.KeyFile;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Outcome;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import me.tongfei.progressbar.ProgressBar;
+import picocli.CommandLine.Option;
+
+/** A command that needs the exchange's key. */
+abstract class ExchangeAction extends ClusterAction {
+    /** The result of an order. Unless {@code changed}, an earlier order had already done it. */
+    record Done(boolean changed, String message) {}
+
+    @Option(
+            names = "--key",
+            paramLabel = "FILE",
+            defaultValue = "${env:GAVEL_EXCHANGE_KEY:-exchange.key}",
+            description = "The exchange's key file. Default: GAVEL_EXCHANGE_KEY, or else exchange.key.")
+    private Path keyFile;
+
+    final SigningKey key() {
+        return KeyFile.read(keyFile);
+    }
+
+    /** Gives one order, and prints {@code done}, or {@code repeated} if it changed nothing. */
+    final Exit order(Client client, Instruction instruction, String done, String repeated) {
+        boolean changed = logged(() -> client.exchange(key()).order(instruction));
+        Done result = new Done(changed, changed ? done : repeated);
+        print(result, out -> out.println(result.message()));
+        return Exit.OK;
+    }
+
+    /** Waits for an order's outcome, and says whether it changed anything. A refusal ends the command. */
+    final boolean logged(Supplier<CompletableFuture<Outcome>> order) {
+        Outcome outcome;
+        try (ProgressBar bar = progress("Signing and logging", 2)) {
+            CompletableFuture<Outcome> sent = order.get();
+            bar.step();
+            outcome = Futures.await(sent);
+            bar.step();
+        }
+        if (outcome instanceof Outcome.Refused refused) {
+            throw new Failure(Exit.FAILED, "refused, and nothing changed: " + refused.explanation());
+        }
+        return !(outcome instanceof Outcome.Repeated);
+    }
+}

@@ -1,0 +1,53 @@
+package gavel.cli.exchange;
+
+import gavel.cli.Action;
+import gavel.cli.Exit;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.file.KeyFile;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "exchange",
+        description = "Run the market: accounts, money, auctions and settlement. Every order is safe to give twice.",
+        footerHeading = "%nExample:%n",
+        footer = "  gavel exchange list lots.xlsx --name 2027-03-01 --close '2027-03-01 11:00 Europe/Berlin'",
+        subcommands = {
+            ExchangeCommand.CreateKey.class,
+            AccountOrders.Enrol.class,
+            AccountOrders.Credit.class,
+            AccountOrders.PayOut.class,
+            AccountOrders.Suspend.class,
+            AccountOrders.Readmit.class,
+            AccountOrders.ChangeKey.class,
+            Books.Accounts.class,
+            AuctionOrders.ListLots.class,
+            AuctionOrders.Cancel.class,
+            AuctionOrders.Postpone.class,
+            Ready.class,
+            Books.Settlement.class,
+            HandOverCommand.class,
+        })
+public final class ExchangeCommand {
+    @Command(
+            name = "create-key",
+            description = "Make the exchange's key on this machine, and print the public key for the roster.",
+            footer = "  gavel exchange create-key exchange.key")
+    static final class CreateKey extends Action {
+        record Made(VerifyingKey key, Path file) {}
+
+        @Parameters(paramLabel = "FILE", description = "The secret file to make. It must not exist.")
+        private Path file;
+
+        @Override
+        protected Exit run() {
+            SigningKey key = SigningKey.generate(new SecureRandom());
+            KeyFile.write(file, key);
+            print(new Made(key.verifyingKey(), file), out -> out.println(key.verifyingKey()));
+            return Exit.OK;
+        }
+    }
+}

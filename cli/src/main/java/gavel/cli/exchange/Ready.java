@@ -1,0 +1,115 @@
+package gavel.cli.exchange;
+
+import gavel.cli.ClusterAction;
+import gavel.cli.Exit;
+import gavel.cli.TableOptions;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.Times;
+import gavel.client.sheet.Report;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "ready",
+        description = "Ask every validator whether it can take bids and open them. Exits with 3 unless a quorum can.",
+        footer = "  gavel exchange ready")
+final class Ready extends ClusterAction {
+    private static final int PATIENCE_SECONDS = 4;
+    private static final String READY = "ready";
+
+    /** One process's own word. Its clock is compared with this machine's. */
+    record Readiness(
+            int validator,
+            String name,
+            int shard,
+            String state,
+            Optional<Integer> hears,
+            Optional<Long> clockAheadMs) {}
+
+    /** How many validators are ready, in the shard that has fewest. */
+    record Shown(int ready, int needed, List<Readiness> processes) {}
+
+    @Mixin
+    private TableOptions table;
+
+    @Override
+    protected Exit run(Client client) {
+        Cluster cluster = client.cluster();
+        List<CompletableFuture<Readiness>> asked = new ArrayList<>();
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            for (int shard = 0; shard < cluster.shards(); shard++) {
+                asked.add(ask(client, validator, shard));
+            }
+        }
+        List<Readiness> processes = Futures.await(Futures.all(asked));
+        int ready = IntStream.range(0, cluster.shards())
+                .map(shard -> (int) processes.stream()
+                        .filter(process ->
+                                process.shard() == shard && process.state().equals(READY))
+                        .count())
+                .min()
+                .orElseThrow();
+        int spare = ready - cluster.quorum();
+        Report<Readiness> report = new Report<Readiness>()
+                .column("validator", Readiness::validator)
+                .column("name", Readiness::name)
+                .column("shard", Readiness::shard)
+                .column("state", Readiness::state)
+                .column("hears", Readiness::hears)
+                .column("clock_ahead_ms", Readiness::clockAheadMs);
+        table.print(
+                this,
+                new Shown(ready, cluster.quorum(), processes),
+                report,
+                processes,
+                "%d of %d validators are ready, and %d are needed: %s."
+                        .formatted(
+                                ready,
+                                cluster.size(),
+                                cluster.quorum(),
+                                spare >= 0 ? spare + " to spare" : "no bid can be acknowledged or opened"));
+        return spare >= 0 ? Exit.OK : Exit.UNAVAILABLE;
+    }
+
+    /** Asks twice, so that the handshake does not count against the clock. */
+    private static CompletableFuture<Readiness> ask(Client client, int validator, int shard) {
+        String name = client.cluster().roster().member(validator).name();
+        return client.reader()
+                .status(validator, shard)
+                .thenCompose(_ -> {
+                    long sentNs = Times.nowNs();
+                    return client.reader()
+                            .status(validator, shard)
+                            .thenApply(status -> new Readiness(
+                                    validator,
+                                    name,
+                                    shard,
+                                    state(client.cluster(), validator, status),
+                                    Optional.of(status.voting().size()),
+                                    Optional.of(TimeUnit.NANOSECONDS.toMillis(
+                                            status.clockNs() - (sentNs + Times.nowNs()) / 2))));
+                })
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(
+                        _ -> new Readiness(validator, name, shard, "unreachable", Optional.empty(), Optional.empty()));
+    }
+
+    private static String state(Cluster cluster, int validator, Status status) {
+        if (!status.cluster().equals(cluster.id())) {
+            return "in another cluster or epoch";
+        }
+        if (status.ready()) {
+            return READY;
+        }
+        return status.voting().contains(validator) ? "without a quorum" : "recovering";
+    }
+}

@@ -1,0 +1,2 @@
+/** The exchange's commands. */
+package gavel.cli.exchange;

@@ -1,0 +1,152 @@
+package gavel.cli.trade;
+
+import gavel.cli.Action;
+import gavel.cli.AuctionOption;
+import gavel.cli.Exit;
+import gavel.cli.TableOptions;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.sheet.Report;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Trader;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Money;
+import gavel.protocol.Names;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Balance;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.wire.Digest;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "account",
+        description = "Make a trader's key, and see its funds and winnings.",
+        footerHeading = "%nExample:%n",
+        footer = "  gavel account create hydro",
+        subcommands = {
+            AccountCommand.Create.class,
+            AccountCommand.Show.class,
+            AccountCommand.Winnings.class,
+            AccountCommand.NewKey.class
+        })
+public final class AccountCommand {
+    record PublicKey(String account, VerifyingKey key, Path folder) {
+        PublicKey(AccountFolder folder) {
+            this(folder.name(), folder.keys().getFirst().verifyingKey(), folder.path());
+        }
+
+        String asRow() {
+            return "account,key%n%s,%s".formatted(account, key);
+        }
+    }
+
+    @Command(
+            name = "create",
+            description =
+                    "Make an account's folder and key on this machine, and print the row that the exchange enrols. "
+                            + "Run again, it prints the same key.",
+            footer = "  gavel account create hydro > hydro.csv")
+    static final class Create extends Action {
+        @Parameters(paramLabel = "NAME", description = "The account's name, as agreed with the exchange.")
+        private String name;
+
+        @Option(names = "--dir", paramLabel = "FOLDER", description = "Where to keep it. Default: NAME.")
+        private @Nullable Path dir;
+
+        @Override
+        protected Exit run() {
+            Names.check("account", name);
+            PublicKey made = new PublicKey(AccountFolder.create(dir == null ? Path.of(name) : dir, name));
+            print(made, out -> out.println(made.asRow()));
+            note("Send the exchange that public key. Keep %s secret, and back it up.".formatted(made.folder()));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "new-key",
+            description =
+                    "Make a further key, for the exchange to change to. The old one stays, for auctions already listed.",
+            footer = "  gavel account new-key --account hydro")
+    static final class NewKey extends Action {
+        @Mixin
+        private TraderAction.FolderOption option;
+
+        @Override
+        protected Exit run() {
+            AccountFolder folder = option.open();
+            folder.addKey();
+            PublicKey made = new PublicKey(folder);
+            print(made, out -> out.println(made.asRow()));
+            note("Ask the exchange to change to that key, and back up %s again.".formatted(made.folder()));
+            return Exit.OK;
+        }
+    }
+
+    @Command(name = "show", description = "Show the account's funds.", footer = "  gavel account show --account hydro")
+    static final class Show extends TraderAction {
+        record Funds(Balance balance, Money free) {}
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            Balance balance = trader.account().balance();
+            print(new Funds(balance, balance.free()), out -> {
+                out.println(balance.account() + (balance.suspended() ? " (suspended from later auctions)" : ""));
+                String line = "  %-18s %18s%n";
+                out.printf(line, "free", balance.free());
+                out.printf(line, "held as deposits", balance.held());
+                out.printf(line, "charged so far", balance.charged());
+                out.printf(line, "paid out so far", balance.paidOut());
+                out.printf(line, "waiting payouts", balance.pendingPayouts());
+                balance.deposit().ifPresent(flat -> out.printf(line, "flat deposit", flat));
+            });
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "winnings",
+            description = "Show the lots that the account won in an auction, and what it owes for them.",
+            footer = "  gavel account winnings --account hydro --auction 2027-03-01")
+    static final class Winnings extends TraderAction {
+        record Won(String lot, Money price, Digest slot) {}
+
+        record Bill(Digest auction, List<Won> lots, String owed) {}
+
+        @Mixin
+        private AuctionOption which;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            AuctionInfo auction = which.closed(client);
+            List<Won> won = trader.winnings(auction).stream().map(Winnings::won).toList();
+            String owed = Words.sum(won.stream().map(Won::price));
+            table.print(
+                    this,
+                    new Bill(auction.id(), won, owed),
+                    new Report<Won>()
+                            .column("lot", Won::lot)
+                            .column("price", Won::price)
+                            .column("slot", Won::slot),
+                    won,
+                    "%s won %s in %s and owes %s, which settlement takes from its funds."
+                            .formatted(trader.name(), Words.count(won.size(), "lot"), auction.name(), owed));
+            return Exit.OK;
+        }
+
+        private static Won won(LotResult lot) {
+            Offer offer = lot.winner().orElseThrow();
+            return new Won(lot.lot(), offer.amount(), offer.slot());
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package gavel.cli.trade;
+
+import gavel.cli.AuctionOption;
+import gavel.cli.ClusterAction;
+import gavel.cli.Exit;
+import gavel.cli.TableOptions;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.sheet.Report;
+import gavel.client.sheet.Texts;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.RevealedRow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "auction",
+        description = "See auctions, their lots and their verified results. It needs no account.",
+        footerHeading = "%nExample:%n",
+        footer = "  gavel auction list",
+        subcommands = {
+            AuctionCommand.All.class,
+            AuctionCommand.Lots.class,
+            AuctionCommand.Results.class,
+            AuctionCommand.Rows.class
+        })
+public final class AuctionCommand {
+    private static String state(AuctionInfo auction, long clockNs) {
+        if (auction.stage() != Stage.OPEN) {
+            return auction.stage().name().toLowerCase(Locale.ROOT)
+                    + auction.reason().map(reason -> ": " + reason).orElse("");
+        }
+        return auction.closeNs() > clockNs
+                ? "open for " + Words.span(Duration.ofNanos(auction.closeNs() - clockNs))
+                : "past its close, and still sealed";
+    }
+
+    @Command(
+            name = "list",
+            description = "List the auctions, with the time left by the validators' clocks.",
+            footer = "  gavel auction list")
+    static final class All extends ClusterAction {
+        record Schedule(long clockNs, List<AuctionInfo> auctions) {}
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            List<AuctionInfo> all = Futures.await(client.reader().auctions());
+            long clockNs = Futures.await(client.reader().clockNs());
+            Report<AuctionInfo> report = new Report<AuctionInfo>()
+                    .column("auction", AuctionInfo::name)
+                    .column("close", auction -> Words.time(auction.closeNs()))
+                    .column("lots", AuctionInfo::lots)
+                    .column("state", auction -> state(auction, clockNs))
+                    .column("id", AuctionInfo::id);
+            table.print(
+                    this,
+                    new Schedule(clockNs, all),
+                    report,
+                    all,
+                    "%s. The validators' clocks say %s."
+                            .formatted(Words.count(all.size(), "auction"), Words.time(clockNs)));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "lots",
+            description = "List an auction's lots, with their deposits and price ranges.",
+            footer = "  gavel auction lots --out lots.csv")
+    static final class Lots extends ClusterAction {
+        record Catalogue(AuctionInfo auction, long clockNs, List<Listing.Lot> lots) {}
+
+        @Mixin
+        private AuctionOption which;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            AuctionInfo auction = which.current(client);
+            List<Listing.Lot> lots =
+                    Futures.await(client.reader().listing(auction.id())).lots();
+            long clockNs = Futures.await(client.reader().clockNs());
+            Report<Listing.Lot> report = new Report<Listing.Lot>()
+                    .column("lot", Listing.Lot::name)
+                    .column("deposit", Listing.Lot::deposit)
+                    .column("lowest", Listing.Lot::lowest)
+                    .column("highest", lot -> Optional.of(lot.highest()).filter(most -> !most.equals(Money.MAX)));
+            table.print(
+                    this,
+                    new Catalogue(auction, clockNs, lots),
+                    report,
+                    lots,
+                    "%s: %s, close at %s, %s."
+                            .formatted(
+                                    auction.name(),
+                                    Words.count(lots.size(), "lot"),
+                                    Words.time(auction.closeNs()),
+                                    state(auction, clockNs)));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "results",
+            description = "Show or export every lot's result, verified against the cluster file.",
+            footer = "  gavel auction results --auction 2027-03-01 --wait --out results.csv")
+    static final class Results extends ClusterAction {
+        @Mixin
+        private AuctionOption which;
+
+        @Option(names = "--wait", description = "Wait for the close and the settlement, however long they take.")
+        private boolean wait;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            AuctionInfo auction =
+                    wait ? client.reader().end(which.current(client).id()).join() : which.closed(client);
+            Result result = Futures.await(client.reader().result(auction.id())).result();
+            List<Offer> sales =
+                    result.lots().stream().flatMap(lot -> lot.winner().stream()).toList();
+            Report<LotResult> report = new Report<LotResult>()
+                    .column("lot", LotResult::lot)
+                    .column("outcome", lot -> lot.winner().isPresent() ? "sold" : "unsold")
+                    .column("account", lot -> lot.winner().map(Offer::account))
+                    .column("price", lot -> lot.winner().map(Offer::amount))
+                    .column("reserve", LotResult::reserve)
+                    .column("rows", LotResult::rows);
+            if (!table.isText()) {
+                report.column("slot", lot -> lot.winner().map(Offer::slot)).exportOf(auction.id());
+            }
+            table.print(
+                    this,
+                    result,
+                    report,
+                    result.lots(),
+                    "%s: %d of %s sold, for %s in all."
+                            .formatted(
+                                    auction.name(),
+                                    sales.size(),
+                                    Words.count(result.lots().size(), "lot"),
+                                    Words.sum(sales.stream().map(Offer::amount))));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "rows",
+            description = "Show one lot's revealed set in rank order, verified to be complete.",
+            footer = "  gavel auction rows north-1")
+    static final class Rows extends ClusterAction {
+        @Parameters(paramLabel = "LOT")
+        private String lot;
+
+        @Mixin
+        private AuctionOption which;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            AuctionInfo auction = which.closed(client);
+            int position = Futures.await(client.reader().listing(auction.id())).lots().stream()
+                    .map(Listing.Lot::name)
+                    .toList()
+                    .indexOf(lot);
+            if (position < 0) {
+                throw new IllegalArgumentException(auction.name() + " has no lot " + Texts.quote(lot));
+            }
+            CompletableFuture<List<RevealedRow>> asked =
+                    client.reader().rows(Futures.await(client.reader().lot(auction.id(), position)));
+            List<RevealedRow> rows = Futures.await(asked);
+            Report<RevealedRow> report = new Report<RevealedRow>()
+                    .column("account", RevealedRow::account)
+                    .column("amount", RevealedRow::amount)
+                    .column("deposit", RevealedRow::deposit)
+                    .column("status", RevealedRow::status)
+                    .column("stamp", row -> Words.stamp(row.rank().stampNs()))
+                    .column("slot", row -> table.slot(row.slot()));
+            if (!table.isText()) {
+                report.column("order", RevealedRow::rank)
+                        .column("replaces", RevealedRow::replaces)
+                        .exportOf(auction.id());
+            }
+            table.print(
+                    this,
+                    rows,
+                    report,
+                    rows,
+                    "%s of %s: %s.".formatted(lot, auction.name(), Words.count(rows.size(), "row")));
+            return Exit.OK;
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package gavel.cli.trade;
+
+import gavel.cli.Action;
+import gavel.cli.AuctionOption;
+import gavel.cli.Exit;
+import gavel.cli.TableOptions;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.sheet.Report;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.file.ReceiptFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "bid",
+        description = "Place, change and follow an account's bids. Every command is safe to give twice.",
+        footerHeading = "%nExample:%n",
+        footer = "  gavel bid place north-1 1234.50 --account hydro",
+        subcommands = {
+            Placing.One.class,
+            BidCommand.Preview.class,
+            Placing.File.class,
+            BidCommand.Own.class,
+            Changing.Replace.class,
+            Changing.Withdraw.class,
+            Placing.Again.class,
+            BidCommand.Receipt.class
+        })
+public final class BidCommand {
+    static final String WHICH = "The bid's reference, its lot, or the first 6 or more digits of its slot.";
+
+    static Report<OwnBid> report(TableOptions table) {
+        return new Report<OwnBid>()
+                .column("lot", OwnBid::lot)
+                .column("amount", OwnBid::amount)
+                .column("deposit", OwnBid::deposit)
+                .column("reference", OwnBid::reference)
+                .column("state", OwnBid::describe)
+                .column("stamp", bid -> bid.rank().map(rank -> Words.stamp(rank.stampNs())))
+                .column("slot", bid -> table.slot(bid.slot()));
+    }
+
+    /** Such as "3 bids: 2 acknowledged, 1 withdrawn". */
+    static String tally(List<OwnBid> bids) {
+        Map<String, Long> counts =
+                bids.stream().collect(Collectors.groupingBy(OwnBid::describe, TreeMap::new, Collectors.counting()));
+        return Words.count(bids.size(), "bid")
+                + (bids.isEmpty() ? "" : ": ")
+                + counts.entrySet().stream()
+                        .map(count -> count.getValue() + " " + count.getKey())
+                        .collect(Collectors.joining(", "));
+    }
+
+    static String line(OwnBid bid) {
+        return "%s on %s, deposit %s: %s%s%nslot %s"
+                .formatted(
+                        bid.amount(),
+                        bid.lot(),
+                        bid.deposit(),
+                        bid.describe(),
+                        bid.rank()
+                                .filter(_ -> bid.state() == OwnBid.State.ACKNOWLEDGED)
+                                .map(rank -> " at " + Words.stamp(rank.stampNs()))
+                                .orElse(""),
+                        bid.slot());
+    }
+
+    static Exit exit(List<OwnBid> bids) {
+        if (bids.stream().anyMatch(bid -> bid.state() == OwnBid.State.UNCONFIRMED)) {
+            return Exit.UNAVAILABLE;
+        }
+        return bids.stream().anyMatch(bid -> bid.state() == OwnBid.State.REFUSED) ? Exit.FAILED : Exit.OK;
+    }
+
+    @Command(
+            name = "preview",
+            description =
+                    "Print a CSV or xlsx file of bids as it is understood. It needs no cluster, and sends nothing.",
+            footer = "  gavel bid preview bids.xlsx --csv")
+    static final class Preview extends Action {
+        @Parameters(paramLabel = "FILE", description = "Columns lot and amount, and optionally deposit and reference.")
+        private Path file;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run() {
+            List<Wish> wishes = rows(Wish.FILE, file);
+            Report<Wish> report = new Report<Wish>()
+                    .column("lot", Wish::lot)
+                    .column("amount", Wish::amount)
+                    .column("deposit", Wish::deposit)
+                    .column("reference", Wish::reference);
+            table.print(
+                    this,
+                    wishes,
+                    report,
+                    wishes,
+                    "%s, for %s in all."
+                            .formatted(
+                                    Words.count(wishes.size(), "bid"),
+                                    Words.sum(wishes.stream().map(Wish::amount))));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description =
+                    "List the account's bids with their receipts' stamps and, after the close, what became of each.",
+            footer = "  gavel bid list --account hydro")
+    static final class Own extends TraderAction {
+        @Mixin
+        private AuctionOption which;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            AuctionInfo auction = which.current(client);
+            List<OwnBid> bids = trader.bids(auction).refresh();
+            Report<OwnBid> report =
+                    table.isText() ? report(table) : report(table).exportOf(auction.id());
+            String cancelled = auction.reason()
+                    .map(reason -> " It was cancelled (" + reason + "), so none counts and every deposit is free.")
+                    .orElse("");
+            table.print(this, bids, report, bids, "In " + auction.name() + ", " + tally(bids) + "." + cancelled);
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "receipt",
+            description = "Write a bid's receipt to a file, for 'gavel audit receipt'. It does not show the amount.",
+            footer = "  gavel bid receipt north-1 --out receipt.json --account hydro")
+    static final class Receipt extends TraderAction {
+        @Parameters(paramLabel = "BID", description = WHICH)
+        private String bid;
+
+        @Option(names = "--out", paramLabel = "FILE", required = true, description = "The file to write.")
+        private Path file;
+
+        @Mixin
+        private AuctionOption which;
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            ReceiptFile receipt = trader.bids(which.current(client)).receipt(bid);
+            ReceiptFile.FORMAT.write(file, receipt);
+            print(receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));
+            return Exit.OK;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package gavel.cli.trade;
+
+import gavel.cli.AuctionOption;
+import gavel.cli.Exit;
+import gavel.client.Client;
+import gavel.client.trader.Bids;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Trader;
+import gavel.protocol.Money;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change one bid. */
+abstract class Changing extends TraderAction {
+    @Parameters(index = "0", paramLabel = "BID", description = BidCommand.WHICH)
+    String bid;
+
+    @Mixin
+    private AuctionOption which;
+
+    abstract OwnBid change(Bids bids);
+
+    @Override
+    final Exit run(Client client, Trader trader) {
+        OwnBid changed = change(trader.bids(which.open(client)));
+        print(changed, out -> out.println(BidCommand.line(changed)));
+        return BidCommand.exit(List.of(changed));
+    }
+
+    @Command(
+            name = "replace",
+            description =
+                    "Change a bid in one step. The new one ranks as new, and if it is refused the old one stands.",
+            footer = "  gavel bid replace north-1 1300 --account hydro")
+    static final class Replace extends Changing {
+        @Parameters(index = "1", paramLabel = "AMOUNT", description = "The new amount.")
+        private Money amount;
+
+        @Option(names = "--deposit", paramLabel = "AMOUNT", description = "Default: the old bid's.")
+        private @Nullable Money deposit;
+
+        @Mixin
+        private Force force;
+
+        @Override
+        OwnBid change(Bids bids) {
+            return bids.replace(bid, amount, Optional.ofNullable(deposit), force.on);
+        }
+    }
+
+    @Command(
+            name = "withdraw",
+            description =
+                    "Withdraw a bid and free its deposit. After the close it is still revealed, marked withdrawn.",
+            footer = "  gavel bid withdraw north-1 --account hydro")
+    static final class Withdraw extends Changing {
+        @Override
+        OwnBid change(Bids bids) {
+            return bids.withdraw(bid);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package gavel.cli.trade;
+
+import gavel.cli.AuctionOption;
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.cli.TableOptions;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.trader.Bids;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that place new bids. */
+abstract class Placing extends TraderAction {
+    private static final int MOST_SHOWN = 20;
+
+    @Mixin
+    AuctionOption which;
+
+    @Mixin
+    Force force;
+
+    /** Places many bids. At a terminal, a long table shows only those that have no receipt. */
+    final Exit placeAll(Trader trader, AuctionInfo auction, List<Wish> wishes, TableOptions table) {
+        Bids.Placed placed;
+        try (ProgressBar bar = progress("Bids", wishes.size())) {
+            placed = trader.bids(auction)
+                    .place(wishes, force.on, (done, total) -> bar.maxHint(total).stepTo(done));
+        }
+        List<OwnBid> shown = placed.bids().stream()
+                .filter(bid -> !table.isText()
+                        || wishes.size() <= MOST_SHOWN
+                        || bid.rank().isEmpty())
+                .toList();
+        String repeats =
+                placed.repeats() == 0 ? "" : " " + placed.repeats() + " had been given before, and count once.";
+        table.print(
+                this,
+                placed,
+                BidCommand.report(table),
+                shown,
+                "In " + auction.name() + ", " + BidCommand.tally(placed.bids()) + "." + repeats);
+        return finish(placed);
+    }
+
+    final Exit finish(Bids.Placed placed) {
+        Exit exit = BidCommand.exit(placed.bids());
+        if (exit == Exit.UNAVAILABLE) {
+            note("An unconfirmed bid may or may not count. Give the same command again: it cannot place a bid twice.");
+        }
+        return exit;
+    }
+
+    @Command(
+            name = "place",
+            description = "Seal one bid on this machine, send it, and verify its receipt.",
+            footer = "  gavel bid place north-1 1234.50 --deposit 5000 --account hydro")
+    static final class One extends Placing {
+        @Parameters(index = "0", paramLabel = "LOT")
+        private String lot;
+
+        @Parameters(index = "1", paramLabel = "AMOUNT", description = "Such as 1234.50 or 1234,50.")
+        private Money amount;
+
+        @Option(
+                names = "--deposit",
+                paramLabel = "AMOUNT",
+                description = "Validators see it. Default: the lot's listed deposit, or else the account's flat one.")
+        private @Nullable Money deposit;
+
+        @Option(names = "--reference", paramLabel = "TEXT", description = "Your own note. It stays on this machine.")
+        private String reference = "";
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference);
+            Bids.Placed placed = trader.bids(which.open(client)).place(List.of(wish), force.on, Progress.NONE);
+            print(
+                    placed.bids().getFirst(),
+                    out -> out.println(BidCommand.line(placed.bids().getFirst())));
+            if (placed.repeats() > 0) {
+                note("This bid had been given before, and counts once. For a further one, give a new --reference.");
+            }
+            return finish(placed);
+        }
+    }
+
+    @Command(
+            name = "send",
+            description = "Place every bid in a CSV or xlsx file. If any row has a mistake, none is sent.",
+            footer = "  gavel bid send bids.xlsx --account hydro")
+    static final class File extends Placing {
+        @Parameters(paramLabel = "FILE", description = "Columns lot and amount, and optionally deposit and reference.")
+        private Path file;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            List<Wish> wishes = rows(Wish.FILE, file);
+            return placeAll(trader, which.open(client), wishes, table);
+        }
+    }
+
+    @Command(
+            name = "again",
+            description = "After a postponement, place the bids that stood in the cancelled auction in the new one.",
+            footer = "  gavel bid again --account hydro")
+    static final class Again extends Placing {
+        @Option(
+                names = "--from",
+                paramLabel = "NAME",
+                description =
+                        "The cancelled auction's name or id. Default: the latest with the new one's name and bids of yours.")
+        private @Nullable String from;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        Exit run(Client client, Trader trader) {
+            AuctionInfo auction = which.open(client);
+            String name = from == null ? auction.name() : from;
+            Bids earlier = Futures.await(client.reader().auctions()).reversed().stream()
+                    .filter(old -> old.stage() == Stage.CANCELLED)
+                    .filter(old ->
+                            old.name().equals(name) || old.id().toString().equals(name))
+                    .map(trader::bids)
+                    .filter(bids -> !bids.stored().isEmpty())
+                    .findFirst()
+                    .orElseThrow(() -> new Failure(
+                            Exit.FAILED,
+                            "the account has no bids in a cancelled auction " + name + ": name one with --from"));
+            note(("The old copies are never opened, but after their listed close they are safe from only %d validators "
+                            + "acting together, not %d. To change an amount, use 'gavel bid replace'.")
+                    .formatted(client.cluster().overlap() - 1, client.cluster().quorum() - 1));
+            return placeAll(trader, auction, earlier.standing(), table);
+        }
+    }
+}

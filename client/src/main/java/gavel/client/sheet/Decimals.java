@@ -1,0 +1,92 @@
+package gavel.client.sheet;
+
+import gavel.protocol.Money;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Reads money as people write it. Each amount stands alone: it is read once with a decimal point and once with a decimal
+ * comma, and refused if both work and differ. No other row is taken as a hint, because a wrong guess costs a thousandfold.
+ */
+public final class Decimals {
+    private static final int MAX_LENGTH = 48;
+    private static final Pattern CURRENCY = Pattern.compile("(?i)^(€|EUR) ?| ?(€|EUR)$");
+    private static final List<Pattern> READINGS = List.of(reading("\\.", ","), reading(",", "\\."));
+    private static final Pattern EXPONENT = Pattern.compile("[0-9]([.,][0-9]+)?[eE][+-]?[0-9]{1,3}");
+
+    /** From here on a spreadsheet shortens a number to an exponent by itself, and drops digits. */
+    private static final BigDecimal SHORTENED = new BigDecimal("1e11");
+
+    private static final BigDecimal MOST = BigDecimal.valueOf(Money.MAX_CENTS, 2);
+
+    private Decimals() {}
+
+    /** Throws an IllegalArgumentException that quotes the text and says what is wrong. */
+    public static Money parse(String text) {
+        String plain = CURRENCY.matcher(Texts.clean(text)).replaceFirst("");
+        if (plain.length() > MAX_LENGTH) {
+            throw refusal(text, "is too long for an amount");
+        }
+        if (plain.matches("[-−(].*[0-9].*")) {
+            throw refusal(text, "is negative");
+        }
+        if (EXPONENT.matcher(plain).matches()) {
+            BigDecimal value = new BigDecimal(plain.replace(',', '.'));
+            if (value.compareTo(SHORTENED) >= 0) {
+                throw refusal(text, "may have lost digits: write it in full");
+            }
+            return exact(text, value);
+        }
+        List<BigDecimal> readings = READINGS.stream()
+                .flatMap(reading -> read(reading.matcher(plain)))
+                .distinct()
+                .sorted()
+                .toList();
+        if (readings.size() > 1) {
+            throw refusal(
+                    text,
+                    "is ambiguous: write %s for thousands, or give at most two decimals"
+                            .formatted(readings.getLast().setScale(2)));
+        }
+        return exact(
+                text,
+                readings.stream().findFirst().orElseThrow(() -> refusal(text, "is not an amount such as 1234.50")));
+    }
+
+    static Money exact(String text, BigDecimal value) {
+        if (value.signum() < 0) {
+            throw refusal(text, "is negative");
+        }
+        if (value.compareTo(MOST) > 0) {
+            throw refusal(text, "is above the limit of " + Money.MAX);
+        }
+        if (value.stripTrailingZeros().scale() > 2) {
+            throw refusal(text, "is not a whole number of cents");
+        }
+        return new Money(value.movePointRight(2).longValueExact());
+    }
+
+    private static Pattern reading(String point, String thousands) {
+        return Pattern.compile(
+                "\\+?(?<whole>[0-9]*|[1-9][0-9]{0,2}(?<mark>[%s '’])[0-9]{3}(\\k<mark>[0-9]{3})*)(%s(?<part>[0-9]+))?"
+                        .formatted(thousands, point));
+    }
+
+    private static Stream<BigDecimal> read(Matcher amount) {
+        if (!amount.matches() || (amount.group("whole").isEmpty() && amount.group("part") == null)) {
+            return Stream.empty();
+        }
+        String whole = amount.group("whole").replaceAll("[^0-9]", "");
+        return Stream.of(new BigDecimal(
+                        whole + "." + Optional.ofNullable(amount.group("part")).orElse("0"))
+                .stripTrailingZeros());
+    }
+
+    private static IllegalArgumentException refusal(String text, String why) {
+        return new IllegalArgumentException(Texts.quote(text) + " " + why);
+    }
+}

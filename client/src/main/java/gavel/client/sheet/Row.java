@@ -1,0 +1,76 @@
+package gavel.client.sheet;
+
+import gavel.protocol.Money;
+import gavel.protocol.Names;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** One row of a {@link Sheet}. A method that cannot read its cell throws an error that names the column. */
+public final class Row {
+    private final Grid.Line line;
+    private final Map<String, Integer> columns;
+
+    Row(Grid.Line line, Map<String, Integer> columns) {
+        this.line = line;
+        this.columns = columns;
+    }
+
+    /** As a spreadsheet numbers it. */
+    public long number() {
+        return line.number();
+    }
+
+    /** The name of a lot or an account. */
+    public String name(String column) {
+        return text(column, text -> Names.check(column, text)).orElseThrow(() -> empty(column));
+    }
+
+    public Money money(String column) {
+        return optionalMoney(column).orElseThrow(() -> empty(column));
+    }
+
+    public Optional<Money> optionalMoney(String column) {
+        return read(
+                column,
+                cell -> cell.kind() == Grid.Cell.Kind.NUMBER
+                        ? Decimals.exact(cell.text(), new BigDecimal(cell.text()))
+                        : Decimals.parse(cell.text()));
+    }
+
+    /** Empty if the cell is, or there is no such column. */
+    public <T> Optional<T> text(String column, Function<String, T> parse) {
+        return read(column, cell -> parse.apply(Texts.restore(cell.text())));
+    }
+
+    public static IllegalArgumentException empty(String column) {
+        return new Fault(column, "it is empty");
+    }
+
+    private <T> Optional<T> read(String column, Function<Grid.Cell, T> parse) {
+        try {
+            return Optional.ofNullable(columns.get(column))
+                    .map(line::cell)
+                    .filter(cell -> !cell.text().isEmpty())
+                    .map(cell -> switch (cell.kind()) {
+                        case DATE ->
+                            throw new IllegalArgumentException(
+                                    "the spreadsheet has made a date of it: format the cell as a number or text, and type it again");
+                        case ERROR -> throw new IllegalArgumentException(Texts.quote(cell.text()) + " has no value");
+                        case TEXT, NUMBER -> parse.apply(cell);
+                    });
+        } catch (IllegalArgumentException e) {
+            throw new Fault(column, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** What is wrong with one cell. */
+    static final class Fault extends IllegalArgumentException {
+        private static final long serialVersionUID = 1;
+
+        Fault(String column, String problem) {
+            super("column " + column + ": " + problem);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package gavel.client.sheet;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dhatim.fastexcel.reader.ExcelReaderException;
+import org.dhatim.fastexcel.reader.ReadableWorkbook;
+
+/**
+ * The table in a CSV or xlsx file: whatever follows the first row that names the required columns, in any order and
+ * case. It is read whole or not at all.
+ *
+ * @param ignored the headings of the columns that were not asked for, in case one is a misspelling
+ */
+public record Sheet<T>(List<T> rows, List<String> ignored) {
+    public static final int MAX_BYTES = 32 << 20;
+    public static final int MAX_ROWS = 200_000;
+
+    private static final int MAX_TITLE_ROWS = 100;
+    private static final int SIGNATURE_BYTES = 8;
+    private static final Pattern UNIT = Pattern.compile(" ?[(\\[](eur|€)[)\\]]$");
+    private static final Pattern TOTAL =
+            Pattern.compile("(?i)(grand )?(total|totals|totale|totaal|sum|summe|gesamt):?");
+
+    /** What a kind of file has in it. The first required column says what each row is about. */
+    public record Layout<T>(List<String> required, List<String> optional, Function<Row, T> read) {
+        /** Throws an IllegalArgumentException, which is {@link Mistakes} if rows are at fault. */
+        public Sheet<T> read(Path file) {
+            if (Files.isDirectory(file)) {
+                throw new IllegalArgumentException(file + " is a folder");
+            }
+            try (InputStream in = Files.newInputStream(file)) {
+                return read(file.toString(), in.readNBytes(MAX_BYTES + 1));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        /** The same for a file in memory. {@code source} names it in errors. */
+        public Sheet<T> read(String source, byte[] file) {
+            try {
+                return table(source, grids(file), this);
+            } catch (Mistakes mistakes) {
+                throw mistakes;
+            } catch (IOException | UncheckedIOException | ExcelReaderException | IllegalArgumentException e) {
+                Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
+                throw new IllegalArgumentException(source + " cannot be read: " + cause.getMessage(), e);
+            }
+        }
+
+        private boolean has(String column) {
+            return required.contains(column) || optional.contains(column);
+        }
+    }
+
+    private record Header(Grid grid, long number, List<String> headings) {}
+
+    private static List<Grid> grids(byte[] file) throws IOException {
+        byte[] signature = Arrays.copyOf(file, SIGNATURE_BYTES);
+        if (file.length > MAX_BYTES) {
+            throw new IllegalArgumentException("it is larger than " + (MAX_BYTES >> 20) + " MiB");
+        }
+        if (ReadableWorkbook.isOLE2Header(signature)) {
+            throw new IllegalArgumentException("it is an xls file or has a password: save it as xlsx or CSV");
+        }
+        return ReadableWorkbook.isOOXMLZipHeader(signature) ? XlsxGrids.of(file) : CsvGrids.of(file);
+    }
+
+    private static <T> Sheet<T> table(String source, List<Grid> grids, Layout<T> layout) {
+        Header header = onlyHeader(grids, layout);
+        Map<String, Integer> columns = new HashMap<>();
+        for (int i = 0; i < header.headings().size(); i++) {
+            String heading = header.headings().get(i);
+            if (layout.has(heading) && columns.put(heading, i) != null) {
+                throw new IllegalArgumentException("it has two columns named " + heading);
+            }
+        }
+        List<Grid.Line> lines = body(header);
+        List<T> rows = new ArrayList<>();
+        List<String> mistakes = new ArrayList<>();
+        for (Grid.Line line : lines) {
+            Row row = new Row(line, columns);
+            try {
+                checkWidth(header, line);
+                if (line.number() == lines.getLast().number()) {
+                    checkNoTotal(row, layout.required().getFirst());
+                }
+                rows.add(layout.read().apply(row));
+            } catch (IllegalArgumentException e) {
+                mistakes.add("row " + line.number() + (e instanceof Row.Fault ? ", " : ": ") + e.getMessage());
+            }
+        }
+        Mistakes.throwIfAny(source + " was not used", mistakes);
+        return new Sheet<>(
+                rows,
+                header.headings().stream()
+                        .filter(heading -> !heading.isEmpty() && !layout.has(heading))
+                        .map(Texts::quote)
+                        .toList());
+    }
+
+    private static Header onlyHeader(List<Grid> grids, Layout<?> layout) {
+        List<Header> headers = grids.stream()
+                .flatMap(grid -> header(grid, layout.required()).stream())
+                .toList();
+        if (headers.isEmpty()) {
+            throw new IllegalArgumentException("none of its first %d rows names the columns %s"
+                    .formatted(MAX_TITLE_ROWS, String.join(" and ", layout.required())));
+        }
+        if (headers.size() > 1) {
+            throw new IllegalArgumentException("it has a table under both %s and %s: keep one"
+                    .formatted(
+                            headers.get(0).grid().name(), headers.get(1).grid().name()));
+        }
+        return headers.getFirst();
+    }
+
+    private static Optional<Header> header(Grid grid, List<String> required) {
+        try (Stream<Grid.Line> lines = grid.lines().get()) {
+            return lines.limit(MAX_TITLE_ROWS)
+                    .map(line -> new Header(
+                            grid,
+                            line.number(),
+                            line.cells().stream().map(Sheet::heading).toList()))
+                    .filter(header -> header.headings().containsAll(required))
+                    .findFirst();
+        } catch (UncheckedIOException e) {
+            // Split at the wrong separator, good quotes can look broken.
+            return Optional.empty();
+        }
+    }
+
+    private static String heading(Grid.Cell cell) {
+        return UNIT.matcher(cell.text().toLowerCase(Locale.ROOT)).replaceFirst("");
+    }
+
+    private static List<Grid.Line> body(Header header) {
+        List<Grid.Line> body;
+        try (Stream<Grid.Line> lines = header.grid().lines().get()) {
+            body = lines.filter(line -> line.number() > header.number() && !line.isEmpty())
+                    .limit(MAX_ROWS + 1)
+                    .toList();
+        }
+        if (body.isEmpty() || body.size() > MAX_ROWS) {
+            throw new IllegalArgumentException(
+                    body.isEmpty() ? "it has no rows below the header" : "it has more than " + MAX_ROWS + " rows");
+        }
+        return body;
+    }
+
+    private static void checkWidth(Header header, Grid.Line line) {
+        List<String> headings = header.headings();
+        if (header.grid().splitsAtCommas()
+                && (line.cells().size() > headings.size()
+                        || IntStream.range(0, headings.size())
+                                .anyMatch(i -> i > 0
+                                        && headings.get(i).isEmpty()
+                                        && !line.cell(i).text().isEmpty()))) {
+            throw new IllegalArgumentException(
+                    "it has more cells than the header has names: put an amount that has a comma in quotes");
+        }
+    }
+
+    private static void checkNoTotal(Row row, String column) {
+        row.text(column, text -> {
+            if (TOTAL.matcher(text).matches()) {
+                throw new IllegalArgumentException(Texts.quote(text) + " looks like a row of totals: delete it");
+            }
+            return text;
+        });
+    }
+}

@@ -1,0 +1,68 @@
+package gavel.client.trader;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Names;
+import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.KeyFile;
+import gavel.wire.Digest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All that a trader keeps: the account's name, every key that it has had, and its bids. */
+public record AccountFolder(Path path, String name) {
+    private static final FileFormat<Owner> FORMAT = new FileFormat<>("account", 1, Owner.class, false);
+    private static final String OWNER_FILE = "account.json";
+
+    public record Owner(String account) {}
+
+    public AccountFolder {
+        Names.check("account", name);
+    }
+
+    /** Makes the folder and a key. If the account is there already, it keeps its keys. */
+    public static AccountFolder create(Path path, String name) {
+        AccountFolder folder = new AccountFolder(path, name);
+        if (Files.exists(path.resolve(OWNER_FILE)) && !open(path).name().equals(name)) {
+            throw new IllegalArgumentException(
+                    path + " belongs to the account " + open(path).name());
+        }
+        if (folder.keys().isEmpty()) {
+            folder.addKey();
+        }
+        FORMAT.write(path.resolve(OWNER_FILE), new Owner(name));
+        return folder;
+    }
+
+    public static AccountFolder open(Path path) {
+        if (!Files.exists(path.resolve(OWNER_FILE))) {
+            throw new IllegalArgumentException(path + " is not an account's folder: 'gavel account create' makes one");
+        }
+        return new AccountFolder(path, FORMAT.read(path.resolve(OWNER_FILE)).account());
+    }
+
+    /** Newest first. An old one still bids in the auctions that were listed before the exchange changed it. */
+    public List<SigningKey> keys() {
+        List<SigningKey> keys = new ArrayList<>();
+        while (Files.exists(keyFile(keys.size() + 1))) {
+            keys.addFirst(KeyFile.read(keyFile(keys.size() + 1)));
+        }
+        return keys;
+    }
+
+    public SigningKey addKey() {
+        SigningKey key = SigningKey.generate(new SecureRandom());
+        KeyFile.write(keyFile(keys().size() + 1), key);
+        return key;
+    }
+
+    Path bids(Digest auction) {
+        return path.resolve("bids").resolve(auction.toString());
+    }
+
+    private Path keyFile(int number) {
+        return path.resolve("key-" + number + ".json");
+    }
+}

@@ -1,0 +1,52 @@
+package gavel.client.trader;
+
+import gavel.client.Bidding;
+import gavel.client.Fate;
+import gavel.client.Futures;
+import gavel.client.trader.BidStore.Sealed;
+import gavel.protocol.bid.Entries;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Sends stored entries that have no receipt yet, and stores what comes of it. */
+record Courier(BidStore store, Bidding bidding) {
+    static Entries bytes(List<Sealed> entries) {
+        return Entries.concat(entries.stream().map(Sealed::entry).toList());
+    }
+
+    /** Returns once each has a fate, or none has come for {@link Futures#PATIENCE}. */
+    void deliver(List<Sealed> entries, Progress progress) {
+        List<Sealed> due = store.locked(() -> {
+            List<Sealed> unreceipted = entries.stream()
+                    .filter(entry -> store.receipt(entry).isEmpty())
+                    .toList();
+            store.resending(unreceipted);
+            return unreceipted;
+        });
+        List<CompletableFuture<Fate>> fates = bidding.send(bytes(due));
+        Semaphore arrived = new Semaphore(0);
+        fates.forEach(fate -> {
+            var _ = fate.thenRun(arrived::release);
+        });
+        try {
+            int done = 0;
+            while (done < due.size() && arrived.tryAcquire(Futures.PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
+                done += 1 + arrived.drainPermits();
+                progress.sent(done, due.size());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        fates.forEach(fate -> fate.complete(new Fate.Unknown()));
+        note(due, fates.stream().map(CompletableFuture::join).toList());
+    }
+
+    void note(List<Sealed> entries, List<Fate> fates) {
+        store.locked(() -> {
+            store.note(entries, fates);
+            return fates;
+        });
+    }
+}

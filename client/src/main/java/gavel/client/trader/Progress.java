@@ -1,0 +1,8 @@
+package gavel.client.trader;
+
+/** Told, on the caller's own thread, how many of the entries being sent have an answer. */
+public interface Progress {
+    Progress NONE = (_, _) -> {};
+
+    void sent(int done, int total);
+}

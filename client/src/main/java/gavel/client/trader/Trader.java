@@ -1,0 +1,68 @@
+package gavel.client.trader;
+
+import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.tally.LotResult;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One account at work on one cluster. Thread-safe. A mistake in what is asked throws IllegalArgumentException, and
+ * trouble with the cluster throws {@link ClusterException}.
+ */
+public final class Trader {
+    private final Client client;
+    private final AccountFolder folder;
+    private final Map<Digest, BidStore> stores = new ConcurrentHashMap<>();
+
+    public Trader(Client client, AccountFolder folder) {
+        this.client = client;
+        this.folder = folder;
+    }
+
+    public String name() {
+        return folder.name();
+    }
+
+    /** Asks with the newest key that the cluster knows: the exchange may not have changed to the latest yet. */
+    public AccountInfo account() {
+        List<SigningKey> keys = folder.keys();
+        for (SigningKey key : keys) {
+            try {
+                return Futures.await(client.reader().account(name(), key));
+            } catch (ClusterException e) {
+                if (!e.isRefusal() || key.equals(keys.getLast())) {
+                    throw e;
+                }
+            }
+        }
+        throw new IllegalArgumentException(folder.path() + " holds no key");
+    }
+
+    public Bids bids(AuctionInfo auction) {
+        return new Bids(this, auction, stores.computeIfAbsent(auction.id(), id -> new BidStore(folder.bids(id))));
+    }
+
+    /** The lots that the account won, from the verified result. It pays each one's winning amount. */
+    public List<LotResult> winnings(AuctionInfo auction) {
+        return Futures.await(client.reader().result(auction.id())).result().lots().stream()
+                .filter(lot -> lot.winner()
+                        .filter(offer -> offer.account().equals(name()))
+                        .isPresent())
+                .toList();
+    }
+
+    Client client() {
+        return client;
+    }
+
+    AccountFolder folder() {
+        return folder;
+    }
+}

@@ -1,0 +1,56 @@
+package gavel.client.trader;
+
+import gavel.client.sheet.Sheet;
+import gavel.client.sheet.Texts;
+import gavel.protocol.Money;
+import gavel.protocol.Names;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A bid as the trader states it.
+ *
+ * @param deposit empty for the lot's listed deposit, or else the account's flat one
+ * @param reference the trader's own note, which never leaves its machine. It may be empty
+ * @param row where it is in its file, for error messages
+ */
+public record Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {
+    public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
+            List.of("lot", "amount"),
+            List.of("deposit", "reference"),
+            row -> new Wish(
+                    row.name("lot"),
+                    row.money("amount"),
+                    row.optionalMoney("deposit"),
+                    row.text("reference", Wish::checked).orElse(""),
+                    Optional.of(row.number())));
+
+    private static final int MAX_REFERENCE_LENGTH = 200;
+
+    public Wish {
+        Names.check("lot", lot);
+        checked(reference);
+    }
+
+    public static Wish of(String lot, Money amount, Optional<Money> deposit, String reference) {
+        return new Wish(lot, amount, deposit, Texts.clean(reference), Optional.empty());
+    }
+
+    /** Says where a mistake in this bid is. */
+    String mistake(String column, String problem) {
+        return row.map(number -> "row " + number + ", column " + column).orElse("lot " + lot) + ": " + problem;
+    }
+
+    @Override
+    public String toString() {
+        return "a bid on " + lot;
+    }
+
+    private static String checked(String reference) {
+        if (reference.length() > MAX_REFERENCE_LENGTH || reference.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException("a reference has at most %d characters and no control codes, unlike %s"
+                    .formatted(MAX_REFERENCE_LENGTH, Texts.quote(reference)));
+        }
+        return reference;
+    }
+}
