@@ -21,10 +21,10 @@ final class Errors {
 
     private Errors() {}
 
-    static int misused(ParameterException error, String[] args) {
+    static int misused(ParameterException error) {
         CommandLine command = error.getCommandLine();
         int code = report(command, new Failure(Exit.BAD_INPUT, message(error)));
-        if (args.length == 0 || !command.getSubcommands().isEmpty()) {
+        if (!(command.getCommand() instanceof Action)) {
             command.usage(command.getErr());
         } else if (!UnmatchedArgumentException.printSuggestions(error, command.getErr())) {
             command.getErr()

@@ -16,6 +16,7 @@ import gavel.node.Release;
 import gavel.protocol.Money;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,8 +31,9 @@ import picocli.CommandLine.ScopeType;
             "  gavel demo",
             "",
             "Exit codes: 0 done, 1 refused or a check failed, 2 bad input, 3 the cluster cannot answer now, 70 a bug."
-        },
-        subcommands = {
+        })
+public final class Gavel {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             WorkloadCommand.class,
@@ -42,9 +44,8 @@ import picocli.CommandLine.ScopeType;
             ExchangeCommand.class,
             ValidatorCommand.class,
             SimulateCommand.class,
-            AuditCommand.class,
-        })
-public final class Gavel {
+            AuditCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -62,17 +63,25 @@ public final class Gavel {
         Jvm.loadVectorApi();
         // CSV and JSON are UTF-8 whatever the locale.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        System.exit(commandLine().setOut(out).execute(args));
+        System.exit(commandLine(args).setOut(out).execute(args));
     }
 
-    /** A fresh parser. Tests set its output and error writers, and execute it. */
-    public static CommandLine commandLine() {
-        CommandLine line = new CommandLine(new Gavel())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+    /**
+     * A fresh parser. Describing every command takes a third of a second, so if {@code args} start with one, it gets only
+     * that. Tests set its output and error writers, and execute it.
+     */
+    public static CommandLine commandLine(String... args) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        CommandLine line = new CommandLine(new Gavel());
+        (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+        line.setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Money.class, Gavel::money)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
-                .setParameterExceptionHandler(Errors::misused)
+                .setParameterExceptionHandler((error, _) -> Errors.misused(error))
                 .setExecutionExceptionHandler((error, command, _) -> Errors.failed(error, command));
         line.getCommandSpec().version("gavel " + Release.VERSION);
         return line;
