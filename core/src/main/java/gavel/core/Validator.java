@@ -183,13 +183,16 @@ public final class Validator {
     private boolean beat() {
         self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active()));
         retireRuns();
-        if (!refilled
-                && self.active()
-                && copier.isIdle()
-                && runs.values().stream().allMatch(AuctionRun::isRefilled)) {
-            refilled = true;
+        // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.
+        if (self.active()
+                && recovery.refilling()
+                && runs.values().stream().allMatch(run -> run.lanes().refilled())) {
             recovery.refilled();
         }
+        refilled |= self.active()
+                && !recovery.refilling()
+                && copier.isIdle()
+                && runs.values().stream().allMatch(AuctionRun::isRefilled);
         return true;
     }
 

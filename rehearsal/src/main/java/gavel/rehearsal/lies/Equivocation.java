@@ -4,7 +4,6 @@ import gavel.core.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.ledger.Command;
@@ -13,7 +12,6 @@ import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
 import gavel.protocol.log.Phase;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -26,11 +24,6 @@ import java.util.function.BiConsumer;
 final class Equivocation implements Deceit {
     private static final int REMEMBERED = 64;
 
-    /** A rival batch is offered again, in the hope of a voter that has since forgotten its vote. */
-    private static final int OFFERS = 3;
-
-    private static final Duration OFFER_AGAIN = Duration.ofMillis(400);
-
     private final Forger forger;
     private final Deque<Command> commands = new ArrayDeque<>();
     private final SequencedSet<Digest> done = new LinkedHashSet<>();
@@ -42,7 +35,9 @@ final class Equivocation implements Deceit {
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
         Optional<Message> rival = switch (message) {
-            case LaneMessage.Propose(Batch batch) when isNew(batch.header().digest()) -> rival(batch);
+            case LaneMessage.Propose(Batch batch)
+            when isNew(batch.header().digest()) ->
+                Optional.of(batch).filter(_ -> batch.header().count() > 0).map(forger::rival);
             case LogMessage.Propose proposal -> proposal.body().map(body -> rival(proposal, body));
             default -> Optional.empty();
         };
@@ -56,7 +51,7 @@ final class Equivocation implements Deceit {
         int misled = forger.random().nextInt(4) == 0 ? peers.size() / 2 : spare;
         onward.accept(peers.subList(0, misled), rival.get());
         onward.accept(peers.subList(misled, peers.size()), message);
-        offer(rival.get(), OFFERS);
+        forger.keepOffering(rival.get());
     }
 
     @Override
@@ -96,18 +91,6 @@ final class Equivocation implements Deceit {
         }
     }
 
-    private Optional<Message> rival(Batch batch) {
-        if (batch.entries().count() == 0) {
-            return Optional.empty();
-        }
-        BatchHeader header = batch.header();
-        Entries last = batch.entries().only(header.count() - 1);
-        Entries entries = Entries.concat(List.of(last, last));
-        Batch.Place place = new Batch.Place(header.auction(), header.shard(), header.lane());
-        return Optional.of(new LaneMessage.Propose(
-                Batch.next(forger.cluster(), place, batch.previous(), entries, entries.tree(), forger.identity())));
-    }
-
     /** Another command that is waiting, such as a cut from other reports. An order's outcome is a guess. */
     private Message rival(LogMessage.Propose proposal, Body body) {
         Command other = commands.stream()
@@ -121,15 +104,6 @@ final class Equivocation implements Deceit {
                 rival.digest(),
                 rival.order().map(order -> new BlockHeader.Decision(order.subject(), new Outcome.Applied())));
         return new LogMessage.Propose(proposal.view(), header, Optional.empty(), Optional.of(rival));
-    }
-
-    private void offer(Message rival, int times) {
-        if (times > 0) {
-            forger.host().after(OFFER_AGAIN, () -> {
-                forger.broadcast(rival);
-                offer(rival, times - 1);
-            });
-        }
     }
 
     private boolean isNew(Digest digest) {

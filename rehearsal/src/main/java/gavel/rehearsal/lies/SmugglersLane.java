@@ -13,11 +13,11 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A lane that carries whatever it is given. It holds each certificate back, and later shows it to one peer. */
+/** A lane that carries whatever it is given. It holds each certificate back while it tries for a rival one. */
 final class SmugglersLane {
     private static final int ASKS = 6;
     private static final Duration ASK_AGAIN = Duration.ofMillis(200);
-    private static final int MOST_HELD_BACK_MS = 1500;
+    private static final int MOST_HELD_BACK_MS = 3000;
 
     private record Round(Batch batch, Ballot ballot) {}
 
@@ -50,6 +50,7 @@ final class SmugglersLane {
             CertifiedHeader tip = new CertifiedHeader(voting.batch().header(), certificate);
             last = Optional.of(tip);
             round = null;
+            forger.keepOffering(forger.rival(voting.batch()));
             forger.host()
                     .after(
                             Duration.ofMillis(forger.random().nextInt(MOST_HELD_BACK_MS)),

@@ -2,8 +2,6 @@ package gavel.rehearsal.sim;
 
 import static gavel.rehearsal.sim.world.Agenda.MS;
 
-import gavel.core.message.Message;
-import gavel.rehearsal.lies.Records;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda;
 import gavel.rehearsal.sim.world.Dice;
@@ -38,8 +36,6 @@ final class Faults {
             return this == WIPE || this == ROLL_BACK || this == REPLACE_ALL_DISKS;
         }
     }
-
-    private static final List<Class<?>> MESSAGES = Records.members(Message.class);
 
     private final Size size;
     private final Fleet fleet;
@@ -82,14 +78,14 @@ final class Faults {
         }
         count += kind.losesDisks() ? 0 : 1;
         List<Machine> victims = kind == Kind.POWER_CUT || kind == Kind.SET_BACK ? fleet.all() : around(target);
-        long forNs = dice.spanNs(30, 5000);
+        long forNs = dice.spanNs(30, dice.chance(0.1) ? 30_000 : 5000);
         agenda.tell(() -> "FAULT " + kind + " of " + victims + " for " + forNs / MS + " ms");
         switch (kind) {
             case CRASH, POWER_CUT -> apply(victims, Machine::crash, forNs, Machine::start);
             case PAUSE -> apply(victims, Machine::pause, forNs, Machine::resume);
             case STUTTER -> stutter(victims, agenda.nowNs() + forNs);
             case PARTITION -> partition(Set.copyOf(victims), forNs);
-            case CENSOR -> censor(Set.copyOf(victims), forNs);
+            case CENSOR -> censor(dice.some(Step.ALL, dice.between(1, Step.ALL.size() / 3)), victims, forNs);
             case WIPE -> victims.forEach(machine -> loseDisk(machine, false, forNs));
             case ROLL_BACK -> victims.forEach(machine -> loseDisk(machine, true, forNs));
             case REPLACE_ALL_DISKS ->
@@ -97,6 +93,26 @@ final class Faults {
             case FILL_DISK -> apply(victims, Machine::fillDisk, forNs, Machine::makeRoom);
             case SKEW -> victims.forEach(machine -> setClock(machine, skewNs(victims.size())));
             case SET_BACK -> victims.forEach(machine -> machine.setClock(-forNs / 2));
+        }
+    }
+
+    /** Keeps one step from all but a few, for long enough that timeouts fire on a protocol that is half way through. */
+    void swallow(Step step) {
+        if (!over) {
+            count++;
+            List<Machine> spared = dice.some(fleet.all(), dice.between(0, 2));
+            obstruct(
+                    step + " to all but " + spared,
+                    (_, to, message) -> step.matches(message) && !spared.contains(to),
+                    dice.spanNs(300, 6000));
+        }
+    }
+
+    /** Cuts a machine off until well after the close, with whatever it alone knows. */
+    void silence(Machine machine) {
+        if (!over) {
+            count++;
+            obstruct(machine.toString(), (from, to, _) -> from == machine || to == machine, dice.spanNs(2000, 8000));
         }
     }
 
@@ -144,13 +160,12 @@ final class Faults {
                 forNs);
     }
 
-    /** Stops a few kinds of message alone, which leaves a protocol half way through a step. */
-    private void censor(Set<Machine> victims, long forNs) {
-        List<Class<?>> kinds = dice.some(MESSAGES, dice.between(1, MESSAGES.size() / 3));
+    private void censor(List<Step> steps, List<Machine> victims, long forNs) {
         boolean inverse = dice.nextBoolean();
         obstruct(
-                kinds.stream().map(Records::name).toList() + (inverse ? " to the others" : " to them"),
-                (_, to, message) -> victims.contains(to) != inverse && kinds.contains(message.getClass()),
+                steps + (inverse ? " to all but " : " to ") + victims,
+                (_, to, message) ->
+                        steps.stream().anyMatch(step -> step.matches(message)) && victims.contains(to) != inverse,
                 forNs);
     }
 

@@ -4,8 +4,8 @@ import static gavel.rehearsal.sim.world.Agenda.MS;
 
 import gavel.core.Peer;
 import gavel.core.message.Message;
-import gavel.protocol.lane.Receipt;
-import gavel.rehearsal.lies.Records;
+import gavel.protocol.close.Report;
+import gavel.protocol.quorum.Vote;
 import gavel.rehearsal.sim.Faults.Kind;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda;
@@ -17,7 +17,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,17 +27,21 @@ import java.util.stream.Stream;
  * kind, or the n-th receipt, and strike its sender at once: the windows that matter are too short to hit by the clock.
  */
 final class Nemesis implements Network.Tap {
-    private static final List<Class<?>> MESSAGES = Records.members(Message.class);
+    /** The steps on which agreement turns. They are few among all the kinds of message, and get half the ambushes. */
+    private static final List<Step> VOTES = Step.ALL.stream()
+            .filter(step -> Stream.of(step.kind().getRecordComponents())
+                    .anyMatch(part -> part.getType() == Vote.class || part.getType() == Report.class))
+            .toList();
 
     private static final class Ambush {
-        final Class<?> awaited;
-        final Kind kind;
+        /** Empty if it awaits a receipt. */
+        final Optional<Step> awaited;
+
         int left;
 
-        Ambush(Class<?> awaited, int left, Kind kind) {
+        Ambush(Optional<Step> awaited, int left) {
             this.awaited = awaited;
             this.left = left;
-            this.kind = kind;
         }
     }
 
@@ -86,20 +92,30 @@ final class Nemesis implements Network.Tap {
             strikeAt(closeNs + (dice.chance(0.45) ? -dice.spanNs(5, 2000) : dice.spanNs(5, 3000)));
         }
         for (int left = dice.between(1, 5); left > 0; left--) {
-            boolean receipt = dice.chance(0.3);
-            int nth = receipt ? 1 : 1 + dice.nextInt(dice.pick(List.of(1, size.quorum(), 4 * size.validators())));
-            Ambush ambush = new Ambush(receipt ? Receipt.class : dice.pick(MESSAGES), nth, dice.pick(kinds));
+            Optional<Step> step = dice.chance(0.25) ? Optional.empty() : Optional.of(anyStep());
+            int most = dice.pick(List.of(1, size.quorum(), 4 * size.validators()));
+            Ambush ambush = new Ambush(step, dice.between(1, most));
             agenda.at(closeNs - dice.spanNs(20, 1500), () -> ambushes.add(ambush));
+        }
+        if (dice.chance(0.3)) {
+            agenda.at(closeNs - dice.spanNs(1, 1000), () -> faults.swallow(anyStep()));
+        }
+    }
+
+    /** Faults all through a long aftermath, in which settled auctions leave memory. */
+    void troubleUntil(long fromNs, long untilNs) {
+        for (long atNs = fromNs; atNs < untilNs; atNs += dice.spanNs(300, 8000)) {
+            strikeAt(atNs);
         }
     }
 
     void onReceipt(Machine door) {
-        spring(Receipt.class, door);
+        spring(Optional::isEmpty, door);
     }
 
     @Override
     public void sent(Machine from, List<Peer> to, Message message, byte[] bytes) {
-        spring(message.getClass(), from);
+        spring(awaited -> awaited.isPresent() && awaited.get().matches(message), from);
     }
 
     /**
@@ -138,11 +154,23 @@ final class Nemesis implements Network.Tap {
         agenda.at(atNs, () -> faults.strike(dice.pick(kinds), dice.pick(fleet.all())));
     }
 
-    private void spring(Class<?> happened, Machine at) {
+    private Step anyStep() {
+        return dice.pick(dice.nextBoolean() ? VOTES : Step.ALL);
+    }
+
+    /** The step that springs an ambush may itself be lost. The faults wait for the end of the present event. */
+    private void spring(Predicate<Optional<Step>> happened, Machine at) {
         for (Ambush ambush : ambushes) {
-            if (ambush.awaited == happened && --ambush.left == 0) {
-                agenda.tell(() -> "ambush on " + Records.name(happened) + " from " + at);
-                agenda.after(0, () -> faults.strike(ambush.kind, at));
+            if (happened.test(ambush.awaited) && --ambush.left == 0) {
+                agenda.tell(
+                        () -> "ambush on " + ambush.awaited.map(Step::toString).orElse("a receipt") + " from " + at);
+                ambush.awaited.filter(_ -> dice.chance(0.3)).ifPresent(faults::swallow);
+                if (ambush.awaited.isEmpty() && dice.nextBoolean()) {
+                    faults.silence(at);
+                }
+                for (Kind kind : dice.some(kinds, dice.between(1, 2))) {
+                    agenda.after(dice.chance(0.7) ? 0 : dice.spanNs(1, 100), () -> faults.strike(kind, at));
+                }
             }
         }
     }

@@ -19,7 +19,7 @@ record Plot(SortedMap<Integer, List<Lie>> lies, SortedSet<Integer> twinned) {
     static Plot draw(Size size, Dice dice) {
         Plot plot = new Plot(new TreeMap<>(), new TreeSet<>());
         int most = Math.min(size.tolerated(), size.spare());
-        int count = most == 0 || dice.chance(0.5) ? 0 : dice.chance(0.6) ? most : dice.between(1, most);
+        int count = most == 0 || dice.chance(0.5) ? 0 : dice.chance(0.4) ? most : dice.between(1, most);
         List<Integer> validators =
                 IntStream.rangeClosed(1, size.validators()).boxed().toList();
         // The log's first leaders are the lowest numbers, so those are often chosen.

@@ -90,7 +90,7 @@ public final class Simulation {
         agenda.tell(() -> "seed " + seed + ": " + size + "; " + plot + "; " + network.weather());
         openAccounts();
         long lastCloseNs = planAuctions();
-        runUntil(lastCloseNs + (dice.chance(0.15) ? -dice.spanNs(10, 1000) : dice.spanNs(300, 8000)), () -> false);
+        runUntil(planHealing(lastCloseNs), () -> false);
         List<Machine> healed = nemesis.heal();
         requireResults(healed, Math.max(agenda.nowNs(), lastCloseNs));
         if (dice.chance(0.25)) {
@@ -143,6 +143,16 @@ public final class Simulation {
                     dice.pick(market.traders()));
         }
         return lastCloseNs;
+    }
+
+    /** Returns when the faults end: before the last close, soon after it, or long after. */
+    private long planHealing(long lastCloseNs) {
+        if (dice.chance(0.15)) {
+            long healingNs = lastCloseNs + dice.spanNs(10_000, 30_000);
+            nemesis.troubleUntil(lastCloseNs, healingNs);
+            return healingNs;
+        }
+        return lastCloseNs + (dice.chance(0.1) ? -dice.spanNs(10, 1000) : dice.spanNs(300, 8000));
     }
 
     private Bidding bidding(Sale sale) {

@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.crypto.group.Group;
 import gavel.rehearsal.sim.Report.Counts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,7 @@ public final class Sweep {
      */
     public static Summary run(long firstSeed, long days, int threads, BooleanSupplier goOn, Consumer<Report> onDay)
             throws InterruptedException {
+        Group.warmUp();
         Sweep sweep = new Sweep();
         AtomicLong started = new AtomicLong();
         Callable<Boolean> worker = () -> {

@@ -35,6 +35,8 @@ public final class Market {
     /** Of every auction so far, for dishonest bidders to copy. */
     private final List<Ciphertext> sealed = new ArrayList<>();
 
+    private final List<Bid> earlier = new ArrayList<>();
+
     public Market(Cluster cluster, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
@@ -126,7 +128,7 @@ public final class Market {
             int target = bids.size() - 1 - dice.nextInt(dice.chance(0.4) ? Math.min(3, bids.size()) : bids.size());
             Bid old = bids.get(target);
             Bidder owner = dice.chance(0.9) ? bidders.get(target) : anyBidder();
-            switch (dice.nextInt(10)) {
+            switch (dice.nextInt(12)) {
                 case 0, 1, 2 ->
                     add(owner, sealer.withdrawal(owner, old.entry().lot(0), old.slot()), false, Amounts.UNOPENABLE);
                 case 3, 4, 5 -> addBids(List.of(draft(owner, Optional.of(old.slot()))));
@@ -139,6 +141,13 @@ public final class Market {
                     bidders.add(bidders.get(target));
                 }
                 case 8 -> addCopy(owner, dice.pick(sealed));
+                case 9 ->
+                    addCopy(
+                            owner,
+                            earlier.isEmpty()
+                                    ? dice.pick(sealed)
+                                    : dice.pick(earlier).entry().ciphertext(0));
+                case 10 -> addReplay(owner);
                 default -> addUnopenable(owner);
             }
         }
@@ -155,6 +164,7 @@ public final class Market {
                                         ciphertexts.get(lot), prices.get(lot).cents()));
             }
             sealed.addAll(ciphertexts);
+            earlier.addAll(bids);
             return new Sale(sealer.auction(), listing, reserves, List.copyOf(bids));
         }
 
@@ -166,6 +176,19 @@ public final class Market {
                     .put(Entries.BODY_AT, copied.body())
                     .put(Entries.PROOF_AT, copied.proof().bytes());
             add(bidder, sealer.sign(bytes.array(), List.of(bidder)), false, Amounts.UNOPENABLE);
+        }
+
+        /** An earlier auction's entry, byte for byte. */
+        private void addReplay(Bidder bidder) {
+            List<Bid> fitting = earlier.stream()
+                    .filter(bid -> bid.entry().lot(0) < listing.lots().size())
+                    .toList();
+            if (!fitting.isEmpty()) {
+                Bid replayed = dice.pick(fitting);
+                bids.add(new Bid(
+                        sealer.auction(), replayed.shard(), replayed.entry(), false, false, Amounts.UNOPENABLE));
+                bidders.add(bidder);
+            }
         }
 
         private void addUnopenable(Bidder bidder) {

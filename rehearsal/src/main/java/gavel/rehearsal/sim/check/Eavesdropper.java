@@ -5,6 +5,7 @@ import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 
 import gavel.core.Peer;
+import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.crypto.group.Element;
@@ -15,6 +16,7 @@ import gavel.crypto.tdh2.KeyShare;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.Cluster;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.Form;
 import gavel.rehearsal.lies.Records;
 import gavel.rehearsal.sim.cast.Bid;
@@ -56,6 +58,7 @@ final class Eavesdropper {
     private final Map<AuctionWatch, Set<Element>> openable = new HashMap<>();
     private final Map<Secret, Set<Integer>> blindedBy = new LinkedHashMap<>();
     private final Map<AuctionWatch, Set<Integer>> releasedBy = new HashMap<>();
+    private final Set<Blind> blinds = new HashSet<>();
 
     Eavesdropper(Keys keys, Set<Integer> liars) {
         this.liars = liars;
@@ -79,6 +82,15 @@ final class Eavesdropper {
             watchAmount(auction, reserve.cents());
         }
         List<Secret> all = List.copyOf(secrets.values());
+        Set<Element> offered = Stream.concat(
+                        sale.bids().stream()
+                                .map(bid -> bid.entry().ciphertext(0).u()),
+                        sale.reserves().stream().map(reserve -> reserve.sealed().u()))
+                .collect(Collectors.toSet());
+        // Earlier auctions' ciphertexts that a bidder has copied into this one.
+        List<Secret> foreign = blindedBy.keySet().stream()
+                .filter(secret -> offered.contains(secret.u()))
+                .toList();
         all.forEach(secret -> blindedBy.put(secret, new HashSet<>()));
         watchMultiples(all, keys.whole(), (sender, secret) -> onPlain(sender, secret, KEY));
         for (KeyShare share : keys.shares()) {
@@ -87,11 +99,19 @@ final class Eavesdropper {
             watchMultiples(all, share.blinded(sale.id()).secret(), (_, secret) -> onBlinded(secret, validator));
             needles.add(
                     share.blind(sale.id()).bytes(), sender -> requireOpen(sender, auction, KEY, "blind " + validator));
+            watchMultiples(
+                    foreign,
+                    share.blinded(sale.id()).secret(),
+                    (sender, secret) -> ONLY_THE_CUT_OPENS.require(
+                            false, () -> sender + " sent a share of " + secret.name() + " under a blind of " + sale));
         }
     }
 
     void sent(Machine honest, Message message, byte[] bytes) {
         machines.putIfAbsent(honest.peer(), honest);
+        if (message instanceof LogMessage) {
+            Records.find(message, Blind.class).stream().filter(blinds::add).forEach(this::watchBlind);
+        }
         needles.search(bytes, found -> found.accept(honest));
         if (message instanceof OpeningMessage opening) {
             for (ShareProof proof : Records.find(opening, ShareProof.class)) {
@@ -102,6 +122,15 @@ final class Eavesdropper {
                     requireOpen(honest, auction, proof.validator(), "share " + proof.validator() + " of a fold");
                 }
             }
+        }
+    }
+
+    /** A share of a sealed blind is a release, whatever message it comes in. */
+    private void watchBlind(Blind blind) {
+        AuctionWatch auction = Objects.requireNonNull(auctions.get(blind.auction()));
+        List<Secret> secret = List.of(new Secret(auction, blind.sealed().u(), "blind " + blind.validator()));
+        for (KeyShare share : keys.shares()) {
+            watchMultiples(secret, share.secret(), (sender, _) -> onRelease(sender, auction, share.validator()));
         }
     }
 

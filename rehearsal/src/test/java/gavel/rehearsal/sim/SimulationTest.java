@@ -1,0 +1,37 @@
+package gavel.rehearsal.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.rehearsal.sim.world.Agenda.Detail;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int DAYS = 24;
+
+    @Test
+    void everyInvariantHoldsOnTheFirstDays() throws InterruptedException {
+        Sweep.Summary summary = Sweep.run(1, DAYS, Runtime.getRuntime().availableProcessors(), () -> true, _ -> {});
+
+        assertThat(summary.failures()).isEmpty();
+        assertThat(summary.daysBySize()).containsEntry("14 of 21", 2L).hasSizeGreaterThan(4);
+        assertThat(summary.shardedDays()).isPositive();
+        Report.Counts counts = summary.counts();
+        assertThat(counts.days()).isEqualTo(DAYS);
+        assertThat(counts.daysWithLiars()).isPositive();
+        assertThat(counts.faults()).isGreaterThan(3 * DAYS);
+        assertThat(counts.settled()).isGreaterThan(DAYS);
+        assertThat(counts.receipts()).isGreaterThan(20 * DAYS);
+    }
+
+    @Test
+    void aSeedReplaysByteForByteWhetherOrNotItIsTraced() {
+        for (long seed = 2; seed <= 5; seed++) {
+            List<String> trace = new ArrayList<>();
+
+            assertThat(Simulation.run(seed, Detail.MESSAGES, trace::add)).isEqualTo(Simulation.run(seed));
+            assertThat(trace).anyMatch(line -> line.contains("FAULT")).anyMatch(line -> line.contains(" -> all "));
+        }
+    }
+}
