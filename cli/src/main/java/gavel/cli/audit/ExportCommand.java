@@ -1,11 +1,9 @@
 package gavel.cli.audit;
 
-import gavel.cli.Action;
-import gavel.cli.ClusterOption;
+import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
-import gavel.client.Network;
 import gavel.client.audit.Export;
 import gavel.client.audit.Exporter;
 import gavel.protocol.Cluster;
@@ -19,7 +17,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -30,7 +27,7 @@ import picocli.CommandLine.Parameters;
             "The export holds every account's balance, so it needs the exchange's key or a pass from it."
         },
         footer = "  gavel audit export monday --pass auditor.pass --out monday-export")
-final class ExportCommand extends Action {
+final class ExportCommand extends ClusterAction {
     @Parameters(paramLabel = "AUCTION", description = "Its name or id.")
     private String auction;
 
@@ -39,9 +36,6 @@ final class ExportCommand extends Action {
 
     @ArgGroup(multiplicity = "1")
     private Permission permission;
-
-    @Mixin
-    private ClusterOption cluster;
 
     static final class Permission {
         @Option(names = "--key", paramLabel = "FILE", description = "The exchange's key file.")
@@ -59,18 +53,15 @@ final class ExportCommand extends Action {
     }
 
     @Override
-    protected Exit run() throws IOException {
+    protected Exit run(Client client) throws IOException {
         requireEmpty(out);
-        Cluster trusted = cluster.read();
-        Pass pass = permission.pass(trusted);
+        Pass pass = permission.pass(client.cluster());
+        AuctionInfo info = client.reader().auction(auction).join();
+        if (!info.hasEnded()) {
+            throw new Failure(Exit.UNAVAILABLE, info.name() + " is not settled yet");
+        }
         Export.Manifest manifest;
-        try (Network network = new Network(trusted);
-                Bars bars = new Bars(this::progress)) {
-            Client client = network.client();
-            AuctionInfo info = client.reader().auction(auction).join();
-            if (!info.hasEnded()) {
-                throw new Failure(Exit.UNAVAILABLE, info.name() + " is not settled yet");
-            }
+        try (Bars bars = new Bars(this::progress)) {
             manifest = Exporter.export(client, info.id(), pass, new Export(out), bars);
         }
         print(

@@ -122,11 +122,17 @@ public final class Exporter {
         return new History(base, pages, blocks);
     }
 
-    /** There is no checkpoint if the settlement let another auction close. */
+    /**
+     * There is no checkpoint if the settlement let another auction close, and one may never have been signed if the
+     * validators stopped just then. The audit says so when it is absent, and can check all else without it.
+     */
     private Optional<CertifiedCheckpoint> balances(Settled day) {
         long height = day.ledger().height();
         return day.ledger().checkpointHeight() == height
-                ? Optional.of(archive.checkpoint(height).join())
+                ? archive.checkpoint(height)
+                        .thenApply(Optional::of)
+                        .exceptionally(_ -> Optional.empty())
+                        .join()
                 : Optional.empty();
     }
 

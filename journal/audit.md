@@ -1,0 +1,48 @@
+# The audit: naming a bid, not a batch
+
+## The problem
+
+"Any changed, dropped or added bid is named." A batch is certified by its Merkle root, and a root shows only that
+something in up to 2,048 entries differs. A dropped entry also shifts every later one in its lane, which breaks every
+later root and every later chunk's proof.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| export each entry's leaf beside it | exact, for 10% more bytes. But whoever edits an entry can edit its leaf, and a dropped leaf does not say whose bid it was. The rows would still be needed |
+| a diff library over slots | Myers' algorithm is quadratic in the differences, and a damaged file can differ everywhere |
+| walk the lane beside the signed rows (kept) | the rows are in the export anyway, are signed, and give each place its slot, account and lot. One pass |
+
+I built only the last. The rows do not cover a spare copy of a slot, or the bytes of a signature that was bad to begin
+with. When only those differ, the audit lists the few such entries in the batch whose root fails.
+
+Entries are exported raw, apart from their headers. Inside the codec, one bad version byte would make the whole file
+unreadable, with no bid named.
+
+The other direction is a quorum that signs false rows. There the audit makes the rows itself and compares by slot. The
+tests forge both with the validators' real keys.
+
+## The export verifies as it goes
+
+Downloading and leaving all checks to the audit would be quicker, but one dishonest validator could then make an honest
+auction fail its audit. So the export checks each batch against the cut and each chunk against its proof, and asks
+elsewhere on a failure. It costs nearly a second audit: 105 processor-seconds against about 125.
+
+## Who may export
+
+I had planned public routes. But funds decide statuses, so the audit replays the ledger, and that holds every account's
+balance, which the API otherwise shows only to its owner and the exchange. The log's routes therefore take the
+exchange's pass. `gavel audit pass` exists so that the exchange need not hand over its key.
+
+## What it shares with the validators
+
+It runs the same `Standings` and `Ledger` as they do, so it catches a false result and not a wrong rule. The rules are
+checked by a naive model and by the rehearsal's checker, which share no code with them. The money step adds the rows up
+by account in its own code.
+
+## Measured
+
+The target was 60 s on 32 cores. The first version took 10 to 16 s on a machine that was already overloaded, with a
+4-validator day, so I tuned nothing. With one bid altered, one proof altered, one bid dropped and one added in a lane
+of that export, it named exactly those four in 14 s.
