@@ -29,7 +29,7 @@ import org.openjdk.jmh.annotations.Warmup;
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.MICROSECONDS)
 @Warmup(iterations = 2, time = 1)
-@Measurement(iterations = 3, time = 1)
+@Measurement(iterations = 80, time = 50, timeUnit = TimeUnit.MILLISECONDS)
 @Fork(1)
 public class SignatureBenchmark {
     /** A number of signatures, the number of keys that made them, and how many are forged. */
