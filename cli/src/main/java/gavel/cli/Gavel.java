@@ -10,10 +10,12 @@ import gavel.cli.trade.AccountCommand;
 import gavel.cli.trade.AuctionCommand;
 import gavel.cli.trade.BidCommand;
 import gavel.cli.validator.ValidatorCommand;
+import gavel.client.Network;
 import gavel.client.sheet.Decimals;
 import gavel.node.Jvm;
 import gavel.node.Release;
 import gavel.protocol.Money;
+import gavel.protocol.file.Json;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -44,7 +46,10 @@ public final class Gavel {
             ExchangeCommand.class,
             ValidatorCommand.class,
             SimulateCommand.class,
-            AuditCommand.class);
+            AuditCommand.class,
+            PrepareCommand.class);
+
+    private static final List<String> TALKATIVE = List.of("account", "auction", "bid", "exchange");
 
     @Option(
             names = {"-h", "--help"},
@@ -60,6 +65,11 @@ public final class Gavel {
     boolean json;
 
     public static void main(String[] args) {
+        if (args.length > 0 && TALKATIVE.contains(args[0])) {
+            // These load while the command line is parsed, and not one after another.
+            Thread.ofPlatform().daemon().start(Network::preload);
+            Thread.ofPlatform().daemon().start(Json::mapper);
+        }
         Jvm.loadVectorApi();
         // CSV and JSON are UTF-8 whatever the locale.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);

@@ -32,6 +32,11 @@ public final class Network implements AutoCloseable {
                 .toList();
     }
 
+    /** Loads the native TLS library, which takes a while. A short-lived program can do it early, on another thread. */
+    public static void preload() {
+        Dialer.tlsEngine();
+    }
+
     public Cluster cluster() {
         return cluster;
     }

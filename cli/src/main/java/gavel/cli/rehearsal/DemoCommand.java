@@ -3,6 +3,7 @@ package gavel.cli.rehearsal;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.rehearsal.Demo;
+import gavel.rehearsal.Practice;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.JvmSizing;
@@ -36,8 +37,8 @@ public final class DemoCommand extends Action {
             ClusterFolder folder = place.up(size, 1, this::say).folder();
             try (Observer observer = new Observer(folder.cluster())) {
                 auction(folder, observer);
+                say(nextSteps(folder, Practice.open(observer.client(), folder)));
             }
-            say(nextSteps(folder));
             return Exit.OK;
         }
         try (ScratchFolder scratch = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")))) {
@@ -64,9 +65,27 @@ public final class DemoCommand extends Action {
         print(Map.of("lots", new Demo(observer, folder.exchange(), this::say).run()), _ -> {});
     }
 
-    private String nextSteps(ClusterFolder folder) {
-        return "%nThe cluster is still up. Its cluster file is %s.%nStop it with: ./gavel cluster down --dir %s"
-                .formatted(folder.clusterFile(), place.dir);
+    private String nextSteps(ClusterFolder folder, Practice practice) {
+        return """
+
+                The cluster is still up, with a funded account for you and an auction that closes in %d minutes:
+
+                  export GAVEL_CLUSTER=%s GAVEL_ACCOUNT=%s GAVEL_EXCHANGE_KEY=%s
+                  ./gavel auction lots
+                  ./gavel bid place north 1234.50
+                  ./gavel bid list
+                  ./gavel auction results --wait
+
+                Stop it with: ./gavel cluster down --dir %s""".formatted(
+                        Practice.BIDDING.toMinutes(),
+                        quoted(folder.clusterFile()),
+                        quoted(practice.account().path()),
+                        quoted(folder.exchangeKeyFile()),
+                        quoted(place.dir));
+    }
+
+    private static String quoted(Path path) {
+        return "'" + path.toString().replace("'", "'\\''") + "'";
     }
 
     private void say(String line) {

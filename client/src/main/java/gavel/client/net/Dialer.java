@@ -17,6 +17,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.SSLEngineOptions;
 import io.vertx.core.net.TrustOptions;
 import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -44,13 +45,18 @@ public final class Dialer implements AutoCloseable {
                 .setProtocolVersion(HttpVersion.HTTP_2)
                 .setSsl(true)
                 .setUseAlpn(true)
-                .setSslEngineOptions(OpenSsl.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions())
+                .setSslEngineOptions(tlsEngine())
                 .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
                 .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(roster)))
                 .setVerifyHost(false)
                 .setConnectTimeout(CONNECT_TIMEOUT_MS)
                 .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
+    }
+
+    /** BoringSSL wherever it loads, for the sake of its handshakes. */
+    public static SSLEngineOptions tlsEngine() {
+        return OpenSsl.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions();
     }
 
     /** One of the event loops, in turn. */

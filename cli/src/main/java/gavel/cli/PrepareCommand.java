@@ -1,0 +1,71 @@
+package gavel.cli;
+
+import gavel.client.Network;
+import gavel.protocol.file.DurableFiles;
+import gavel.rehearsal.Practice;
+import gavel.rehearsal.cluster.EmbeddedCluster;
+import gavel.rehearsal.cluster.ScratchFolder;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+/**
+ * Most of a cold bid's time goes in loading classes. This has the JVM record them during one real bid, in the
+ * ahead-of-time cache that the launcher passes to later commands.
+ */
+@Command(
+        name = "prepare",
+        description = "Make the trader's commands start faster, by placing one bid on a private cluster inside this "
+                + "process. 'account create' does it for you; do it again after upgrading gavel or Java.",
+        footer = "  gavel prepare")
+final class PrepareCommand extends Action {
+    @Override
+    protected Exit run() throws Exception {
+        String named = System.getProperty("gavel.cache");
+        if (named == null) {
+            throw new Failure(Exit.BAD_INPUT, "only the launcher knows where the cache goes: use bin/gavel");
+        }
+        Path cache = Path.of(named);
+        DurableFiles.createFolder(DurableFiles.parent(cache));
+        note("Preparing gavel to start quickly. This happens once, and takes some seconds...");
+        try (ScratchFolder scratch = new ScratchFolder(DurableFiles.parent(cache));
+                EmbeddedCluster cluster = new EmbeddedCluster(scratch.dir(), 2, 2);
+                Network network = new Network(cluster.folder().cluster())) {
+            Practice practice = Practice.open(network.client(), cluster.folder());
+            Path draft = scratch.dir().resolve("cache");
+            record(
+                    draft,
+                    List.of(
+                            "bid",
+                            "place",
+                            practice.listing().lots().getFirst().name(),
+                            "1234.50",
+                            "--cluster=" + cluster.folder().clusterFile(),
+                            "--account=" + practice.account().path()));
+            Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+        }
+        print(Map.of("cache", cache), out -> out.println("Wrote " + cache + "."));
+        return Exit.OK;
+    }
+
+    private static void record(Path cache, List<String> arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of(
+                "-XX:AOTCacheOutput=" + cache, "-cp", System.getProperty("java.class.path"), Gavel.class.getName()));
+        command.addAll(arguments);
+        Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
+        List<String> output = jvm.inputReader().lines().toList();
+        if (jvm.waitFor() != 0 || !Files.exists(cache)) {
+            throw new Failure(
+                    Exit.FAILED, "this Java made no cache, so commands start more slowly: " + output.getLast());
+        }
+    }
+}

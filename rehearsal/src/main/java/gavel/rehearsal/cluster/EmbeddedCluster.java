@@ -1,0 +1,53 @@
+package gavel.rehearsal.cluster;
+
+import gavel.core.Peer;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
+import gavel.node.keys.KeyCeremony;
+import gavel.protocol.Cluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** A few real validators on the loopback, all inside this JVM. It starts in a moment, and survives no fault. */
+public final class EmbeddedCluster implements AutoCloseable {
+    private final ClusterFolder folder;
+    private final List<Node> nodes = new ArrayList<>();
+
+    public EmbeddedCluster(Path dir, int validators, int threshold)
+            throws IOException, InterruptedException, ExecutionException {
+        folder = ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback());
+        List<NodeConfig> configs = new ArrayList<>();
+        List<Callable<Cluster>> ceremonies = new ArrayList<>();
+        for (Peer peer : folder.processes(_ -> true)) {
+            ProcessFolder process = ProcessFolder.under(dir, peer);
+            process.create(folder);
+            NodeConfig config = NodeConfig.read(process.config());
+            configs.add(config);
+            ceremonies.add(() -> KeyCeremony.run(config, folder.roster(), _ -> {}));
+        }
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Future<Cluster> ceremony : threads.invokeAll(ceremonies)) {
+                ceremony.get();
+            }
+        }
+        for (NodeConfig config : configs) {
+            nodes.add(Node.start(config));
+        }
+    }
+
+    public ClusterFolder folder() {
+        return folder;
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(Node::close);
+    }
+}
