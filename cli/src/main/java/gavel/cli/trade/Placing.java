@@ -4,6 +4,7 @@ import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
+import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.trader.Bids;
@@ -146,9 +147,11 @@ abstract class Placing extends TraderAction {
                     .orElseThrow(() -> new Failure(
                             Exit.FAILED,
                             "the account has no bids in a cancelled auction " + name + ": name one with --from"));
-            note(("The old copies are never opened, but after their listed close they are safe from only %d validators "
+            note(("The old copies are never opened, but after their listed close they are safe from only %s "
                             + "acting together, not %d. To change an amount, use 'gavel bid replace'.")
-                    .formatted(client.cluster().overlap() - 1, client.cluster().quorum() - 1));
+                    .formatted(
+                            Words.count(client.cluster().overlap() - 1, "validator"),
+                            client.cluster().quorum() - 1));
             return placeAll(trader, auction, earlier.standing(), table);
         }
     }

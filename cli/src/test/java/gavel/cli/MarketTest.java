@@ -1,0 +1,232 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import gavel.protocol.file.Json;
+import gavel.rehearsal.cluster.EmbeddedCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** The trader's and the exchange's manuals, by their commands. Each test has an account and an auction of its own name. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MarketTest {
+    private static final String LOTS = "lot;reserve;deposit;lowest;highest\nnorth;100;500;10;400\nsouth;100;;;\n";
+
+    @TempDir
+    static Path folder;
+
+    private static EmbeddedCluster cluster;
+    private String name;
+
+    private record Ran(int exit, String out, String err) {}
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aWholeDayAddsUpToTheCent() throws IOException {
+        enrol("day");
+        ok("exchange list %s --name day --close +15s", file("lots", LOTS));
+        ok(
+                "bid send %s",
+                file("bids", "lot;amount;deposit;reference\nnorth;150,25;;=a\nnorth;390;;b\nsouth;1.200,10;2 000;c\n"));
+        ok("bid withdraw b");
+        ok("bid replace c 1100.07");
+        assertThat(run("auction results").exit).isEqualTo(Exit.UNAVAILABLE.code());
+        ok("bid receipt =a --out %s", folder.resolve("receipt.json"));
+
+        assertThat(ok("auction results --wait --csv"))
+                .contains("north,sold,day,150.25,100.00,3,", "south,sold,day,1100.07,");
+        assertThat(ok("exchange settlement --csv")).contains("\nday,2,1250.32,");
+        assertThat(json("account winnings").path("owed").asText()).isEqualTo("1250.32");
+        assertThat(json("account show").path("free").asText()).isEqualTo("8749.68");
+        assertThat(json("bid list").findValuesAsText("status")).containsExactly("won", "withdrawn", "withdrawn", "won");
+        assertThat(ok("bid list --csv")).contains(",'=a,");
+        assertThat(ok("auction rows north")).contains("withdrawn", "applied", "3 rows");
+        assertThat(run("bid place north 200")).returns(Exit.FAILED.code(), Ran::exit);
+    }
+
+    @Test
+    void repeatsCrashesAndRacesPlaceEachBidOnce() throws IOException {
+        open("twice");
+        Path twins = file("twins", "lot,amount\nnorth,20\nnorth,20\nnorth,30\n");
+        Stream.generate(() -> CompletableFuture.runAsync(() -> ok("bid send %s", twins)))
+                .limit(2)
+                .toList()
+                .forEach(CompletableFuture::join);
+        List<String> slots = json("bid list").findValuesAsText("slot");
+        assertThat(slots).hasSize(3).doesNotHaveDuplicates();
+
+        loseTheReceipts();
+        assertThat(json("bid list").findValuesAsText("state")).containsOnly("acknowledged");
+        loseTheReceipts();
+        JsonNode again =
+                json("bid send %s", file("sorted", "AMOUNT\tLot\n30,00\tnorth\n20\tnorth\n40\tnorth\n20\tnorth\n"));
+        assertThat(again.path("repeats").asInt()).isEqualTo(3);
+        assertThat(again.findValuesAsText("slot")).hasSize(4).containsAll(slots);
+    }
+
+    @Test
+    void aChangeGivenTwiceActsOnceAndTheFileDoesNotUndoIt() throws IOException {
+        open("change");
+        Path bids = file("two", "lot,amount,reference\nnorth,20,a\nnorth,30,b\n");
+        ok("bid send %s", bids);
+        assertThat(ok("bid replace a 25")).isEqualTo(ok("bid replace a 25"));
+        assertThat(ok("bid withdraw b")).isEqualTo(ok("bid withdraw b"));
+        ok("bid send %s", bids);
+        assertThat(json("bid list").findValuesAsText("state")).containsExactly("replaced", "withdrawn", "acknowledged");
+        assertThat(refused("bid withdraw north")).contains("2 bids answer to");
+        assertThat(refused("bid replace b 35")).contains("withdrawn");
+        assertThat(refused("bid place north 26 --reference a")).contains("already placed at 25.00");
+    }
+
+    @Test
+    void oneSlipStopsTheWholeFile() throws IOException {
+        open("slip");
+        Path slips = file(
+                "slips",
+                "lot,amount,deposit\nnorth,20,\nnorth,60,50\nnorth,450,\nnorth,70,70\neast,5,\nsouth,5,\nsouth,5,9999\n");
+        assertThat(refused("bid send %s", slips))
+                .contains(
+                        "row 3, column amount: 60.00 is above the deposit of 50.00",
+                        "row 4, column amount: 450.00 is outside the lot's range of 10.00 to 400.00",
+                        "row 5, column deposit: validators see deposits",
+                        "row 6, column lot: slip has no lot east",
+                        "row 7, column deposit: give a deposit",
+                        "the deposits come to 11119.00, and the account has 10000.00 free");
+        assertThat(json("bid list")).isEmpty();
+        assertThat(refused("bid place north 60 --deposit 50 --force")).contains("above the deposit");
+        ok("bid place north 450 --force");
+    }
+
+    @Test
+    void afterAPostponementOneCommandPlacesWhatStood() throws IOException {
+        open("storm");
+        ok("bid send %s", file("three", "lot,amount,reference\nnorth,20,a\nnorth,30,b\nnorth,40,c\n"));
+        ok("bid withdraw a");
+        ok("bid replace b 35");
+        Instant later = Instant.now().plusSeconds(7200);
+        for (int repeat = 0; repeat < 2; repeat++) {
+            ok("exchange postpone %s --name storm --close %s --reason Gale", file("lots", LOTS), later);
+            assertThat(run("bid again").err).contains("safe from only 1 validator");
+        }
+        assertThat(json("bid list").findValuesAsText("amount")).containsExactly("40.00", "35.00");
+        assertThat(ok("auction list")).containsOnlyOnce("cancelled: Gale");
+    }
+
+    @Test
+    void aNewKeyAndASuspensionApplyToLaterAuctionsOnly() throws IOException {
+        open("keys");
+        String key = json("account new-key").path("key").asText();
+        ok("bid place north 20");
+        ok("exchange change-key keys %s", key);
+        ok("exchange list %s --name keys-2 --close +1h", file("lots", LOTS));
+        ok("exchange suspend keys");
+        ok("exchange list %s --name keys-3 --close +1h", file("lots", LOTS));
+        ok("bid place north 30");
+        ok("bid place north 30 --auction keys-2");
+        assertThat(run("bid place north 30 --auction keys-3").err).contains("suspended");
+        ok("exchange cancel keys-2 --reason Done");
+        ok("exchange cancel keys-3 --reason Done");
+    }
+
+    @Test
+    void moneyMovesOnceForTheSameRowsInAnyOrder() throws IOException {
+        enrol("money");
+        ok("exchange credit %s", file("first", "account,amount\nmoney,1\nmoney,2\n"));
+        assertThat(ok("exchange credit %s", file("second", "amount;account\n2,00;money\n1;money\n")))
+                .contains("Nothing changed");
+        ok("exchange pay-out %s", file("payout", "account,amount\nmoney,3000\n"));
+        assertThat(run("exchange pay-out %s", file("greedy", "account,amount\nmoney,9000\n")).err)
+                .contains("more than the account has free");
+        assertThat(ok("exchange accounts --csv")).contains("\nmoney,7003.00,");
+        assertThat(ok("exchange ready")).contains("4 of 4 validators are ready");
+    }
+
+    private void enrol(String account) throws IOException {
+        name = account;
+        ok("exchange enrol %s", file("account", ok("account create %s --dir %s", name, folder.resolve(name))));
+        ok("exchange credit %s", file("credit", "account,amount\n" + name + ",10000\n"));
+    }
+
+    private void open(String both) throws IOException {
+        enrol(both);
+        ok("exchange list %s --name %s --close +1h", file("lots", LOTS), name);
+    }
+
+    /** Leaves the store as a crash just after sealing would. */
+    private void loseTheReceipts() throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve(name))) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".bids") && !path.endsWith("1.bids"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private Path file(String stem, String content) throws IOException {
+        return Files.writeString(folder.resolve(stem + ".csv"), content);
+    }
+
+    private JsonNode json(String line, Object... values) {
+        return Json.decode(JsonNode.class, ok(line + " --json", values));
+    }
+
+    private String ok(String line, Object... values) {
+        Ran ran = run(line, values);
+        assertThat(ran.exit).as(ran.toString()).isZero();
+        return ran.out;
+    }
+
+    private String refused(String line, Object... values) {
+        Ran ran = run(line, values);
+        assertThat(ran.exit).as(ran.toString()).isEqualTo(Exit.BAD_INPUT.code());
+        return ran.err;
+    }
+
+    private Ran run(String line, Object... values) {
+        var next = Arrays.asList(values).iterator();
+        String[] args = Stream.of(line.split(" "))
+                .map(word -> word.equals("%s") ? next.next().toString() : word)
+                .toArray(String[]::new);
+        Map<String, Object> defaults = Map.of(
+                "--cluster", cluster.folder().clusterFile(),
+                "--key", cluster.folder().exchangeKeyFile(),
+                "--account", folder.resolve(name),
+                "--auction", name);
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exit = Gavel.commandLine(args)
+                .setDefaultValueProvider(arg ->
+                        arg instanceof CommandLine.Model.OptionSpec option && defaults.containsKey(option.longestName())
+                                ? defaults.get(option.longestName()).toString()
+                                : null)
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err, true))
+                .execute(args);
+        return new Ran(exit, out.toString(), err.toString());
+    }
+}
