@@ -28,7 +28,7 @@ final class Unblinder {
     /** On a starved machine a turn is as long as so many checks of keys, which is about one computation of them. */
     private static final int JOBS_IN_A_TURN = 6;
     /** A liar could send its keys one at a time, so arrivals put off the first turn only for so long. */
-    private static final int MAX_TURNS_PUT_OFF = 10;
+    private static final int MAX_TURNS_PUT_OFF = 5;
 
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
