@@ -110,7 +110,9 @@ public record Plan(Path dir, Settings settings, Workload workload) {
         List<String> flags = new ArrayList<>(JvmSizing.flags(
                 peers.size(), settings.bids() / cluster().roster().shards()));
         flags.addAll(settings.jvmFlags());
-        return new Supervisor(folder, peers, flags);
+        Supervisor supervisor = new Supervisor(folder, peers, flags);
+        supervisor.spoilBlinds(workload());
+        return supervisor;
     }
 
     /** Holds the ceremony of the validators whose first shard is on some hosts, which are all this machine. */

@@ -2,11 +2,13 @@ package gavel.rehearsal.cluster;
 
 import gavel.core.Peer;
 import gavel.rehearsal.cluster.RehearsedValidator.Mode;
+import gavel.rehearsal.lies.Lie;
 import gavel.rehearsal.load.DayClock;
 import gavel.rehearsal.record.Usage;
 import gavel.rehearsal.workload.Conditions;
 import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Fault;
+import gavel.rehearsal.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +57,23 @@ public final class Supervisor implements AutoCloseable {
         await(
                 "the ceremony",
                 () -> processes.stream().allMatch(process -> process.exitCode().orElse(-1) == 0));
+    }
+
+    /**
+     * Begins the day's {@code bad_blind} lies before the processes start. A blind is published at the listing, so at
+     * any time of the day itself this lie would come too late to do anything. The first leader is validator 1.
+     */
+    public void spoilBlinds(Workload workload) {
+        for (Fault fault : workload.faults()) {
+            if (fault.action() == Fault.Action.LIE && Lie.named(fault.value()) == Lie.BAD_BLIND) {
+                List<Integer> liars =
+                        fault.resolve(1, workload.day().validators()).validators();
+                processes.stream()
+                        .filter(process ->
+                                liars.contains(process.folder().peer().validator()))
+                        .forEach(process -> process.tell(new Handicap(0, Set.of(), Set.of(fault.value()))));
+            }
+        }
     }
 
     /** Starts every process. They first hold the ceremony if there has been none. */
