@@ -44,6 +44,7 @@ public final class Node implements AutoCloseable {
 
     private final BiPredicate<Peer, Message> inbound;
     private final Validator validator;
+    private final Api api;
     private final Monitor monitor;
 
     private Node(NodeConfig config, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound) throws IOException {
@@ -68,7 +69,7 @@ public final class Node implements AutoCloseable {
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, keys.signingKey(), share, host);
-            Api api = new Api(validator, core);
+            this.api = new Api(validator, core);
             closers.push(api::close);
             core.execute(validator::start);
             this.monitor = new Monitor(validator, core, network);
@@ -137,6 +138,10 @@ public final class Node implements AutoCloseable {
 
     public Health health() {
         return monitor.health();
+    }
+
+    public Api api() {
+        return api;
     }
 
     /** Waits until the node is closed or has failed, and closes it. If it failed, this throws and says why. */

@@ -5,7 +5,11 @@ import gavel.protocol.api.Urls;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -15,6 +19,8 @@ import org.slf4j.LoggerFactory;
 public final class Api implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Api.class);
     private static final String AUCTION = Urls.auction(":auction");
+
+    private static final byte[] DESCRIPTION = description();
 
     record Route(HttpMethod method, String path, Consumer<Request> handler) {}
 
@@ -50,7 +56,8 @@ public final class Api implements AutoCloseable {
                 get(Urls.STATUS, auctions::status),
                 get(Urls.account(":account"), accounts::account),
                 get(Urls.ACCOUNTS, accounts::accounts),
-                post(Urls.ORDERS, accounts::order));
+                post(Urls.ORDERS, accounts::order),
+                get(Urls.OPENAPI, request -> request.replyFile("application/yaml", DESCRIPTION)));
     }
 
     public void mount(Router router) {
@@ -61,17 +68,29 @@ public final class Api implements AutoCloseable {
             });
         }
         router.errorHandler(400, http -> fail(http, Problem.Kind.MALFORMED, "the address is malformed"));
-        router.errorHandler(404, http -> fail(http, Problem.Kind.NOT_FOUND, "see /v1/openapi.json for the addresses"));
-        router.errorHandler(405, http -> fail(http, Problem.Kind.WRONG_METHOD, "see /v1/openapi.json for the methods"));
+        router.errorHandler(404, http -> fail(http, Problem.Kind.NOT_FOUND, "see /v1/openapi.yaml for the addresses"));
+        router.errorHandler(405, http -> fail(http, Problem.Kind.WRONG_METHOD, "see /v1/openapi.yaml for the methods"));
         router.errorHandler(500, http -> {
             LOG.error("a request failed", http.failure());
             fail(http, Problem.Kind.BUG, "its log has the cause");
         });
     }
 
+    List<Route> routes() {
+        return routes;
+    }
+
     @Override
     public void close() {
         backend.close();
+    }
+
+    private static byte[] description() {
+        try (InputStream in = Objects.requireNonNull(Api.class.getResourceAsStream("openapi.yaml"))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void fail(RoutingContext http, Problem.Kind kind, String detail) {

@@ -129,6 +129,10 @@ final class Request {
         onLoop(() -> end(200, wantsWire ? WIRE : JSON, body));
     }
 
+    void replyFile(String type, byte[] body) {
+        onLoop(() -> end(200, type, body));
+    }
+
     /** Says that what was asked for does not exist yet. */
     void replyNotYet() {
         onLoop(() -> {

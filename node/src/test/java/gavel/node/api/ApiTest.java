@@ -3,6 +3,7 @@ package gavel.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import gavel.client.Bidding;
 import gavel.client.Client;
@@ -19,10 +20,15 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Balance;
+import gavel.protocol.api.Pass;
 import gavel.protocol.api.Reason;
+import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.PinnedTrust;
+import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.tally.CertifiedResult;
@@ -30,18 +36,34 @@ import gavel.protocol.tally.Page;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
+import io.vertx.core.json.JsonObject;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** One auction on four real processes, bid in and then read through the client library and as plain HTTP. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -55,6 +77,7 @@ class ApiTest {
     private static final List<Node> nodes = new ArrayList<>();
     private static Cluster cluster;
     private static Network network;
+    private static HttpClient http;
     private static Reader reader;
     private static Exchange exchange;
     private static Listing listing;
@@ -75,6 +98,9 @@ class ApiTest {
         for (int validator = 1; validator <= cluster.size(); validator++) {
             nodes.add(Node.start(roster.config(validator)));
         }
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(cluster.roster())}, null);
+        http = HttpClient.newBuilder().sslContext(tls).build();
         network = new Network(cluster);
         Client client = network.client();
         reader = client.reader();
@@ -111,6 +137,7 @@ class ApiTest {
 
     @AfterAll
     static void stop() {
+        http.close();
         network.close();
         nodes.forEach(Node::close);
     }
@@ -196,6 +223,109 @@ class ApiTest {
         exchange.list(other, List.of(Money.ZERO, Money.ZERO)).join();
         exchange.order(new Instruction.Cancel(other.id(cluster), "storm")).join();
         assertThatThrownBy(() -> reader.result(other.id(cluster)).join()).hasMessageContaining("cancelled: storm");
+    }
+
+    @Test
+    void everyReplyInJsonMatchesTheOpenApiFile() throws Exception {
+        byte[] slots = Wire.concat(bids.slot(auction, 0, 0), Digest.ZERO);
+        Order order = Order.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs(), new Instruction.Suspend("boris", false));
+        Map<String, byte[]> bodies =
+                Map.of("submit", bids.only(0).bytes(), "receipts", slots, "fates", slots, "order", Wire.encode(order));
+        Map<String, Object> values = new HashMap<>(Map.of(
+                "auction", auction, "lot", 1, "lots", "0,1", "account", "anna", "chunk", 0, "page", 0, "from", 1, "to",
+                3));
+        values.put("height", awaitJson(Urls.auction(auction) + "/end", null).getLong("endedAt"));
+        BatchHeader batch =
+                ((Fate.Acknowledged) receipts.getFirst()).receipt().next().header();
+        values.putAll(Map.of("lane", batch.lane(), "number", batch.number(), "digest", batch.digest()));
+        for (OpenApi.Operation operation : OpenApi.operations()) {
+            if (operation.schema().isPresent()) {
+                JsonObject reply = awaitJson(operation.url(values), bodies.get(operation.id()));
+                assertThat(OpenApi.faults(operation.schema().get(), reply))
+                        .as(operation.id())
+                        .isEmpty();
+            }
+        }
+        assertThat(call(Urls.OPENAPI, null).body()).isEqualTo(OpenApi.text());
+    }
+
+    @Test
+    void theOpenApiFileHasEveryRouteAndNoOther() throws Exception {
+        assertThat(nodes.getFirst().api().routes())
+                .map(route -> route.method().name().toLowerCase(Locale.ROOT) + " "
+                        + route.path().replaceAll(":(\\w+)", "{$1}"))
+                .containsExactlyInAnyOrderElementsOf(OpenApi.operations().stream()
+                        .map(operation -> operation.method() + " " + operation.path())
+                        .toList());
+    }
+
+    static Stream<Arguments> badRequests() {
+        String entries = Urls.entries(auction);
+        return Stream.of(
+                arguments(entries, new byte[0], 400, "the body is empty"),
+                arguments(entries, new byte[100], 400, "not whole entries"),
+                arguments(entries, new byte[Entries.SIZE], 400, "format version 0"),
+                arguments(entries, new byte[513 * Entries.SIZE], 413, "at most 512 entries"),
+                arguments(entries, null, 405, "methods"),
+                arguments(Urls.auction("day") + "/entries", new byte[1], 400, "auction id"),
+                arguments(Urls.fates(auction), new byte[33], 400, "not whole slots"),
+                arguments(Urls.ORDERS, new byte[9], 400, "the order"),
+                arguments(Urls.lot(auction, 2), null, 404, "numbered 0 to 1"),
+                arguments(Urls.lot(auction, -1), null, 400, "whole number"),
+                arguments(Urls.result(auction) + "?waitMs=99999999999", null, 400, "from 0 to 10000"),
+                arguments(Urls.result(Digest.ZERO), null, 404, "no auction"),
+                arguments(Urls.rows(auction) + "?lot=1&page=9", null, 404, "no such page"),
+                arguments("/v2/status", null, 404, "addresses"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("badRequests")
+    void aBadRequestGetsAProblemThatNamesTheCause(String url, byte[] body, int status, String detail) throws Exception {
+        HttpResponse<String> reply = call(url, body);
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(reply.headers().firstValue("content-type")).contains(Problem.MEDIA_TYPE);
+        assertThat(OpenApi.faults("Problem.Body", new JsonObject(reply.body()))).isEmpty();
+        assertThat(reply.body()).contains(detail);
+    }
+
+    @Test
+    void aBalanceNeedsAPassThatIsSignedAndFresh() throws Exception {
+        Pass old = Pass.sign(cluster, ANNA, Times.nowNs() - 2 * Pass.LIFE.toNanos());
+        HttpRequest.Builder bare = HttpRequest.newBuilder(address(Urls.account("anna")));
+        for (HttpRequest.Builder request : List.of(
+                bare,
+                bare.copy().header("authorization", old.header()),
+                bare.copy().header("authorization", new Pass(old.key(), Times.nowNs(), old.signature()).header()))) {
+            assertThat(http.send(request.build(), BodyHandlers.ofString()).statusCode())
+                    .isEqualTo(401);
+        }
+    }
+
+    /** The first validator may be a moment behind those that the library asked. */
+    private static JsonObject awaitJson(String url, byte[] body) throws Exception {
+        HttpResponse<String> reply = call(url, body);
+        for (int tries = 0; reply.statusCode() != 200 && tries < 100; tries++) {
+            Thread.sleep(100);
+            reply = call(url, body);
+        }
+        assertThat(reply.statusCode()).as(url + " " + reply.body()).isEqualTo(200);
+        return new JsonObject(reply.body());
+    }
+
+    private static HttpResponse<String> call(String url, byte[] body) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(address(url))
+                .header(
+                        "authorization",
+                        Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs()).header());
+        if (body != null) {
+            request.POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        }
+        return http.send(request.build(), BodyHandlers.ofString());
+    }
+
+    private static URI address(String url) {
+        return URI.create("https://127.0.0.1:"
+                + cluster.roster().member(1).endpoints().getFirst().apiPort() + url);
     }
 
     private static Sealer.Draft draft(SigningKey key, long cents) {

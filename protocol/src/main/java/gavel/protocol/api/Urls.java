@@ -12,6 +12,7 @@ public final class Urls {
     /** The HTTP status of a read that this process has moved to its archive. Another may still serve it. */
     public static final int ARCHIVED_STATUS = 409;
 
+    public static final String OPENAPI = "/v1/openapi.yaml";
     public static final String STATUS = "/v1/status";
     public static final String AUCTIONS = "/v1/auctions";
     public static final String ACCOUNTS = "/v1/accounts";

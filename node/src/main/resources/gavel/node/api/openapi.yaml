@@ -1,0 +1,1135 @@
+openapi: 3.1.0
+info:
+  title: Gavel
+  version: "1"
+  description: |
+    Every validator process serves this API, over TLS 1.3 with the key that the cluster file pins.
+
+    A reply is JSON unless the request accepts `application/vnd.gavel.wire`, the binary encoding of the same record.
+    Hashes and signatures are always over the binary encoding. In JSON, bytes are hex, money is decimal text, and
+    times are nanoseconds since 1970 as text. Errors follow RFC 9457.
+
+    Trust no single validator. Verify what has a certificate against the cluster file, and believe anything else only
+    from 2q - n validators. A process that has not finished recovery answers only `/v1/status` and this file.
+paths:
+  /v1/openapi.yaml:
+    get:
+      operationId: describe
+      summary: This file
+      responses:
+        "200":
+          description: The description of the API.
+          content:
+            application/yaml: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: This process's clock, whom it hears, and whether it is ready
+      responses:
+        "200":
+          description: Its own word.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions:
+    get:
+      operationId: auctions
+      summary: The auctions, ended ones first
+      parameters:
+        - $ref: "#/components/parameters/from"
+      responses:
+        "200":
+          description: Up to 100. If there is a `next`, pass it as `from`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Auctions"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}:
+    get:
+      operationId: auction
+      summary: Where one auction stands
+      parameters:
+        - name: auction
+          in: path
+          required: true
+          description: An id, or a name for the latest auction that has it.
+          schema: {type: string}
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: At once, or with `waitMs` when it has ended or the wait is over.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AuctionInfo"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/listing:
+    get:
+      operationId: listing
+      summary: An auction's lots and close
+      parameters:
+        - $ref: "#/components/parameters/auction"
+      responses:
+        "200":
+          description: It hashes to the auction's id.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/entries:
+    post:
+      operationId: submit
+      summary: Send bids, replacements and withdrawals to the account's shard
+      parameters:
+        - $ref: "#/components/parameters/auction"
+      requestBody:
+        required: true
+        description: 1 to 512 entries of 326 bytes, end to end. Sending the same bytes again is harmless.
+        content: {application/vnd.gavel.wire: {}}
+      responses:
+        "200":
+          description: One answer for each entry, once each has a receipt or will not get one here. A refusal is advice.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Answers"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/receipts:
+    post:
+      operationId: receipts
+      summary: Receipts for slots, before the result
+      parameters:
+        - $ref: "#/components/parameters/auction"
+      requestBody:
+        required: true
+        description: Up to 256 slots of 32 bytes, end to end.
+        content: {application/vnd.gavel.wire: {}}
+      responses:
+        "200":
+          description: One answer for each slot. `pending` means that no receipt is known here.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Answers"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/fates:
+    post:
+      operationId: fates
+      summary: What became of slots, after the result
+      parameters:
+        - $ref: "#/components/parameters/auction"
+      requestBody:
+        required: true
+        description: Up to 256 slots of 32 bytes, end to end.
+        content: {application/vnd.gavel.wire: {}}
+      responses:
+        "200":
+          description: One for each slot. `excluded` has no proof, and is final from 2q - n validators.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Fates"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/result:
+    get:
+      operationId: result
+      summary: Every lot's result
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: Signed by a quorum.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CertifiedResult"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/lots/{lot}:
+    get:
+      operationId: lot
+      summary: One lot's result
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - $ref: "#/components/parameters/lot"
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: With its path to the certified root.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ProvedLot"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/rows:
+    get:
+      operationId: rows
+      summary: This shard's revealed set
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - name: lot
+          in: query
+          description: The first lot.
+          schema: {type: integer, minimum: 0, default: 0}
+        - $ref: "#/components/parameters/page"
+        - name: lastLot
+          in: query
+          description: The last lot. Without it, the listing's last.
+          schema: {type: integer, minimum: 0}
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: Up to 128 pages of 64 rows. If there is a `next`, pass it as `lot` and `page`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Pages"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/lots/{lot}/shares:
+    get:
+      operationId: shares
+      summary: This validator's shares of one page of a lot
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - $ref: "#/components/parameters/lot"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: With their proof. Page 0 in shard 0 has the reserve too.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LotShares"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/end:
+    get:
+      operationId: end
+      summary: Where in the log an auction began and ended
+      parameters:
+        - $ref: "#/components/parameters/auction"
+      responses:
+        "200":
+          description: For an audit.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Ended"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/batches:
+    get:
+      operationId: batches
+      summary: A lane's batches, once there is a result
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - name: lane
+          in: query
+          required: true
+          description: The owner and its boot, such as 3.1.
+          schema: {type: string}
+        - name: number
+          in: query
+          required: true
+          description: The highest batch.
+          schema: {type: integer, minimum: 0}
+        - name: digest
+          in: query
+          required: true
+          description: That batch's header digest.
+          schema: {$ref: "#/components/schemas/Digest"}
+      responses:
+        "200":
+          description: From the one named downwards, about 2 MB at a time.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Batches"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/chunks/{chunk}:
+    get:
+      operationId: chunk
+      summary: The evidence that opens one chunk, once there is a result
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - name: chunk
+          in: path
+          required: true
+          description: Its index in its lane.
+          schema: {type: integer, minimum: 0}
+        - name: lane
+          in: query
+          description: The owner and its boot, such as 3.1. Without it, the reserves.
+          schema: {type: string}
+      responses:
+        "200":
+          description: For an audit.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/OpenedChunk"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts:
+    get:
+      operationId: accounts
+      summary: The balances of this shard's accounts, for the exchange
+      security: [{pass: []}]
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: Those among the next 2,000 enrolled. If there is a `next`, pass it as `from`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Balances"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts/{account}:
+    get:
+      operationId: account
+      summary: One account, for its owner or the exchange
+      security: [{pass: []}]
+      parameters:
+        - name: account
+          in: path
+          required: true
+          description: The account's name.
+          schema: {type: string}
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: From the account's shard.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AccountInfo"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/orders:
+    post:
+      operationId: order
+      summary: Give an order signed by the exchange
+      requestBody:
+        required: true
+        description: An `Order`, of at most 16 MiB and 50,000 rows.
+        content: {application/vnd.gavel.wire: {}}
+      responses:
+        "200":
+          description: Once it is logged. After 10 s the answer is 503, and the same order can be sent again.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/OrderReply"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/log/blocks:
+    get:
+      operationId: blocks
+      summary: The control log's blocks, for the exchange
+      security: [{pass: []}]
+      parameters:
+        - name: from
+          in: query
+          required: true
+          description: The first height.
+          schema: {type: integer, minimum: 1}
+        - name: to
+          in: query
+          required: true
+          description: The last height.
+          schema: {type: integer, minimum: 1}
+      responses:
+        "200":
+          description: Up to 256 of them, or about 2 MB. Ask again from the last height plus one.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Blocks"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/log/checkpoints/{height}:
+    get:
+      operationId: checkpoint
+      summary: A certified checkpoint of the ledger
+      parameters:
+        - name: height
+          in: path
+          required: true
+          description: The checkpoint's block.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: The hashes of its snapshot's pages.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CertifiedCheckpoint"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/log/checkpoints/{height}/pages/{page}:
+    get:
+      operationId: snapshotPage
+      summary: One page of a checkpoint's snapshot, for the exchange
+      security: [{pass: []}]
+      parameters:
+        - name: height
+          in: path
+          required: true
+          description: The checkpoint's block.
+          schema: {type: integer, minimum: 0}
+        - name: page
+          in: path
+          required: true
+          description: From 0.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: It hashes to its entry in the checkpoint.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.SnapshotPage"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    pass:
+      type: http
+      scheme: Gavel
+      description: |
+        The hex of a public key (32 bytes), a time in nanoseconds (8), and that key's signature (64) of the hash, in the
+        domain `pass`, of the cluster's id and the time. The time must be within 5 minutes of the validator's clock.
+  parameters:
+    auction: {name: auction, in: path, required: true, description: The auction's id., schema: {$ref: "#/components/schemas/Digest"}}
+    lot: {name: lot, in: path, required: true, description: The lot's position in the listing., schema: {type: integer, minimum: 0}}
+    page: {name: page, in: query, description: A page of the lot's rows., schema: {type: integer, minimum: 0, default: 0}}
+    from: {name: from, in: query, description: Where the list starts., schema: {type: integer, minimum: 0, default: 0}}
+    after: {name: after, in: query, description: An ended auction whose end the answer must include., schema: {$ref: "#/components/schemas/Digest"}}
+    waitMs: {name: waitMs, in: query, description: How long to wait for it., schema: {type: integer, minimum: 0, maximum: 10000, default: 0}}
+  responses:
+    NotYet:
+      description: The lots are still sealed, or this process does not hold the result yet.
+    Problem:
+      description: |
+        The `type` is `urn:gavel:problem:` and one of `malformed` (400), `unauthorized` (401), `forbidden` (403),
+        `not-found` (404), `wrong-method` (405), `too-slow` (408), `archived` (409), `cancelled` (410), `too-large` (413),
+        `wrong-shard` (421), `bug` (500), `busy` (503) and `not-ready` (503). After a 503, ask another validator.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem.Body"}}
+  # What follows is derived from the records. OpenApiTest checks it, and says how to write it again.
+  schemas:
+    AccountInfo:
+      type: object
+      required: [balance, admissions]
+      properties:
+        balance: {$ref: "#/components/schemas/Balance"}
+        admissions: {type: array, items: {$ref: "#/components/schemas/AccountInfo.Admission"}}
+    AccountInfo.Admission:
+      type: object
+      required: [auction, key, funds]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        funds: {$ref: "#/components/schemas/Money"}
+    Answers:
+      type: object
+      required: [certificates, answers]
+      properties:
+        certificates: {type: array, items: {$ref: "#/components/schemas/CertifiedHeader"}}
+        answers: {type: array, items: {$ref: "#/components/schemas/Answers.Answer"}}
+    Answers.Acknowledged:
+      type: object
+      required: [type, certificate, path]
+      properties:
+        type: {const: acknowledged}
+        certificate: {type: integer}
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+    Answers.Answer:
+      oneOf:
+        - {$ref: "#/components/schemas/Answers.Acknowledged"}
+        - {$ref: "#/components/schemas/Answers.Refused"}
+        - {$ref: "#/components/schemas/Answers.Pending"}
+    Answers.Pending:
+      type: object
+      required: [type]
+      properties:
+        type: {const: pending}
+    Answers.Refused:
+      type: object
+      required: [type, reason, retryAfterMs]
+      properties:
+        type: {const: refused}
+        reason: {$ref: "#/components/schemas/Reason"}
+        retryAfterMs: {type: integer}
+    AuctionInfo:
+      type: object
+      required: [id, name, closeNs, lots, stage]
+      properties:
+        id: {$ref: "#/components/schemas/Digest"}
+        name: {type: string}
+        closeNs: {type: string, pattern: '^-?[0-9]+$'}
+        lots: {type: integer}
+        stage: {$ref: "#/components/schemas/Stage"}
+        reason: {type: string}
+    Balance:
+      type: object
+      required: [account, key, suspended, funds, held, charged, pendingPayouts, paidOut]
+      properties:
+        account: {type: string}
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        suspended: {type: boolean}
+        deposit: {$ref: "#/components/schemas/Money"}
+        funds: {$ref: "#/components/schemas/Money"}
+        held: {$ref: "#/components/schemas/Money"}
+        charged: {$ref: "#/components/schemas/Money"}
+        pendingPayouts: {$ref: "#/components/schemas/Money"}
+        paidOut: {$ref: "#/components/schemas/Money"}
+    Batch:
+      type: object
+      required: [header, entries, signature]
+      properties:
+        header: {$ref: "#/components/schemas/BatchHeader"}
+        previous: {$ref: "#/components/schemas/CertifiedHeader"}
+        entries: {$ref: "#/components/schemas/Entries"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    BatchHeader:
+      type: object
+      required: [auction, shard, lane, number, first, count, root, previous]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        shard: {type: integer}
+        lane: {$ref: "#/components/schemas/LaneId"}
+        number: {type: integer}
+        first: {type: integer}
+        count: {type: integer}
+        root: {$ref: "#/components/schemas/Digest"}
+        previous: {$ref: "#/components/schemas/BatchHeader.Link"}
+    BatchHeader.Link:
+      type: object
+      required: [certified, root, stampNs]
+      properties:
+        certified: {$ref: "#/components/schemas/Digest"}
+        root: {$ref: "#/components/schemas/Digest"}
+        stampNs: {type: string, pattern: '^-?[0-9]+$'}
+    Blind:
+      type: object
+      required: [auction, validator, key, sealed, signature]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        validator: {type: integer}
+        key: {$ref: "#/components/schemas/Element"}
+        sealed: {$ref: "#/components/schemas/Ciphertext"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    Block:
+      type: object
+      required: [commit, body]
+      properties:
+        commit: {$ref: "#/components/schemas/Commit"}
+        body: {$ref: "#/components/schemas/Body"}
+    BlockHeader:
+      type: object
+      required: [height, parent, commands]
+      properties:
+        height: {type: integer}
+        parent: {$ref: "#/components/schemas/Digest"}
+        commands: {$ref: "#/components/schemas/Digest"}
+        decision: {$ref: "#/components/schemas/BlockHeader.Decision"}
+    BlockHeader.Decision:
+      type: object
+      required: [order, outcome]
+      properties:
+        order: {$ref: "#/components/schemas/Digest"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+    Body:
+      type: object
+      required: [commands]
+      properties:
+        commands: {type: array, items: {$ref: "#/components/schemas/Command"}}
+    Boots:
+      type: object
+      required: [numbers]
+      properties:
+        numbers: {type: array, items: {type: integer}}
+    Certificate:
+      type: object
+      required: [cohorts]
+      properties:
+        cohorts: {type: array, items: {$ref: "#/components/schemas/Certificate.Cohort"}}
+    Certificate.Cohort:
+      type: object
+      required: [boots, signers]
+      properties:
+        boots: {$ref: "#/components/schemas/Boots"}
+        signers: {type: array, items: {$ref: "#/components/schemas/Certificate.Signer"}}
+    Certificate.Signer:
+      type: object
+      required: [validator, timeNs, signature]
+      properties:
+        validator: {type: integer}
+        timeNs: {type: string, pattern: '^-?[0-9]+$'}
+        signature: {$ref: "#/components/schemas/Signature"}
+    CertifiedCheckpoint:
+      type: object
+      required: [checkpoint, certificate]
+      properties:
+        checkpoint: {$ref: "#/components/schemas/Checkpoint"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    CertifiedHeader:
+      type: object
+      required: [header, certificate]
+      properties:
+        header: {$ref: "#/components/schemas/BatchHeader"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    CertifiedResult:
+      type: object
+      required: [type, result, certificate]
+      properties:
+        type: {const: certified_result}
+        result: {$ref: "#/components/schemas/Result"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    Checkpoint:
+      type: object
+      required: [height, block, pages]
+      properties:
+        height: {type: integer}
+        block: {$ref: "#/components/schemas/Digest"}
+        pages: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        successor: {$ref: "#/components/schemas/Digest"}
+    ChunkId:
+      type: object
+      required: [index]
+      properties:
+        lane: {$ref: "#/components/schemas/LaneId"}
+        index: {type: integer}
+    Ciphertext:
+      type: object
+      required: [u, proof, body]
+      properties:
+        u: {$ref: "#/components/schemas/Element"}
+        proof: {$ref: "#/components/schemas/Proof"}
+        body: {type: string, contentEncoding: base16}
+    Claim:
+      type: object
+      required: [key, elements]
+      properties:
+        key: {$ref: "#/components/schemas/Element"}
+        elements: {$ref: "#/components/schemas/Elements"}
+    Combination:
+      type: object
+      required: [chunk, form, claim, proofs]
+      properties:
+        chunk: {$ref: "#/components/schemas/ChunkId"}
+        form: {$ref: "#/components/schemas/Form"}
+        claim: {$ref: "#/components/schemas/Claim"}
+        proofs: {type: array, items: {$ref: "#/components/schemas/ShareProof"}}
+    Command:
+      oneOf:
+        - {$ref: "#/components/schemas/Order"}
+        - {$ref: "#/components/schemas/Command.CloseShard"}
+        - {$ref: "#/components/schemas/Command.PublishBlind"}
+        - {$ref: "#/components/schemas/Command.HoldShard"}
+        - {$ref: "#/components/schemas/Command.Settle"}
+    Command.CloseShard:
+      type: object
+      required: [type, proof]
+      properties:
+        type: {const: close_shard}
+        proof: {$ref: "#/components/schemas/CutProof"}
+    Command.HoldShard:
+      type: object
+      required: [type, auction, shard, certificate]
+      properties:
+        type: {const: hold_shard}
+        auction: {$ref: "#/components/schemas/Digest"}
+        shard: {type: integer}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    Command.PublishBlind:
+      type: object
+      required: [type, blind]
+      properties:
+        type: {const: publish_blind}
+        blind: {$ref: "#/components/schemas/Blind"}
+    Command.Settle:
+      type: object
+      required: [type, settlement]
+      properties:
+        type: {const: settle}
+        settlement: {$ref: "#/components/schemas/Settlement"}
+    Commit:
+      type: object
+      required: [view, header, certificate]
+      properties:
+        view: {type: integer}
+        header: {$ref: "#/components/schemas/BlockHeader"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    Cut:
+      type: object
+      required: [tips]
+      properties:
+        tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
+    CutProof:
+      type: object
+      required: [auction, shard, tips, reports]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        shard: {type: integer}
+        tips: {type: array, items: {$ref: "#/components/schemas/CertifiedHeader"}}
+        reports: {type: array, items: {$ref: "#/components/schemas/Report"}}
+    Digest:
+      {type: string, pattern: '^[0-9a-f]{64}$'}
+    Element:
+      {type: string, pattern: '^[0-9a-f]{64}$'}
+    Elements:
+      type: object
+      required: [packed]
+      properties:
+        packed: {type: string, contentEncoding: base16}
+    Ended:
+      type: object
+      required: [id, name, closeNs, lots, listedAt, base, endedAt]
+      properties:
+        id: {$ref: "#/components/schemas/Digest"}
+        name: {type: string}
+        closeNs: {type: string, pattern: '^-?[0-9]+$'}
+        lots: {type: integer}
+        listedAt: {type: integer}
+        base: {type: integer}
+        endedAt: {type: integer}
+        cancelled: {type: string}
+    Entries:
+      type: object
+      required: [bytes]
+      properties:
+        bytes: {type: string, contentEncoding: base16}
+    Form:
+      enum: [blinded, plain]
+    Instruction:
+      oneOf:
+        - {$ref: "#/components/schemas/Instruction.Enrol"}
+        - {$ref: "#/components/schemas/Instruction.Credit"}
+        - {$ref: "#/components/schemas/Instruction.ListAuction"}
+        - {$ref: "#/components/schemas/Instruction.Suspend"}
+        - {$ref: "#/components/schemas/Instruction.ChangeKey"}
+        - {$ref: "#/components/schemas/Instruction.PayOut"}
+        - {$ref: "#/components/schemas/Instruction.Cancel"}
+        - {$ref: "#/components/schemas/Instruction.HandOver"}
+        - {$ref: "#/components/schemas/Instruction.Inherit"}
+    Instruction.Cancel:
+      type: object
+      required: [type, auction, reason]
+      properties:
+        type: {const: cancel}
+        auction: {$ref: "#/components/schemas/Digest"}
+        reason: {type: string}
+    Instruction.ChangeKey:
+      type: object
+      required: [type, account, key]
+      properties:
+        type: {const: change_key}
+        account: {type: string}
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+    Instruction.Credit:
+      type: object
+      required: [type, reference, transfers]
+      properties:
+        type: {const: credit}
+        reference: {type: string}
+        transfers: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+    Instruction.Enrol:
+      type: object
+      required: [type, accounts]
+      properties:
+        type: {const: enrol}
+        accounts: {type: array, items: {$ref: "#/components/schemas/Instruction.Enrolment"}}
+    Instruction.Enrolment:
+      type: object
+      required: [account, key]
+      properties:
+        account: {type: string}
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        deposit: {$ref: "#/components/schemas/Money"}
+    Instruction.HandOver:
+      type: object
+      required: [type, roster, key]
+      properties:
+        type: {const: hand_over}
+        roster: {$ref: "#/components/schemas/Roster"}
+        key: {$ref: "#/components/schemas/ThresholdKey"}
+    Instruction.Inherit:
+      type: object
+      required: [type, roster, key, last, page, bytes]
+      properties:
+        type: {const: inherit}
+        roster: {$ref: "#/components/schemas/Roster"}
+        key: {$ref: "#/components/schemas/ThresholdKey"}
+        last: {$ref: "#/components/schemas/CertifiedCheckpoint"}
+        page: {type: integer}
+        bytes: {type: string, contentEncoding: base16}
+    Instruction.ListAuction:
+      type: object
+      required: [type, listing, reserves]
+      properties:
+        type: {const: list_auction}
+        listing: {$ref: "#/components/schemas/Listing"}
+        reserves: {type: array, items: {$ref: "#/components/schemas/Ciphertext"}}
+    Instruction.PayOut:
+      type: object
+      required: [type, reference, transfers]
+      properties:
+        type: {const: pay_out}
+        reference: {type: string}
+        transfers: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+    Instruction.Suspend:
+      type: object
+      required: [type, account, suspended]
+      properties:
+        type: {const: suspend}
+        account: {type: string}
+        suspended: {type: boolean}
+    Instruction.Transfer:
+      type: object
+      required: [account, amount]
+      properties:
+        account: {type: string}
+        amount: {$ref: "#/components/schemas/Money"}
+    LaneId:
+      type: object
+      required: [owner, boot]
+      properties:
+        owner: {type: integer}
+        boot: {type: integer}
+    Listing:
+      type: object
+      required: [name, closeNs, lots]
+      properties:
+        name: {type: string}
+        closeNs: {type: string, pattern: '^-?[0-9]+$'}
+        lots: {type: array, items: {$ref: "#/components/schemas/Listing.Lot"}}
+    Listing.Lot:
+      type: object
+      required: [name, lowest, highest]
+      properties:
+        name: {type: string}
+        deposit: {$ref: "#/components/schemas/Money"}
+        lowest: {$ref: "#/components/schemas/Money"}
+        highest: {$ref: "#/components/schemas/Money"}
+    LotResult:
+      type: object
+      required: [lot, rows]
+      properties:
+        lot: {type: string}
+        reserve: {$ref: "#/components/schemas/Money"}
+        rows: {type: integer}
+        winner: {$ref: "#/components/schemas/Offer"}
+    LotShares:
+      type: object
+      required: [sealed, shares]
+      properties:
+        sealed: {$ref: "#/components/schemas/LotShares.Sealed"}
+        shares: {$ref: "#/components/schemas/ProvedShares"}
+    LotShares.Sealed:
+      type: object
+      required: [auction, shard, lot, entries]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        shard: {type: integer}
+        lot: {type: integer}
+        entries: {$ref: "#/components/schemas/Entries"}
+        reserve: {$ref: "#/components/schemas/Ciphertext"}
+    MerkleTree.Path:
+      type: object
+      required: [index, count, siblings]
+      properties:
+        index: {type: integer}
+        count: {type: integer}
+        siblings: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+    Money:
+      {type: string, pattern: '^[0-9]+\.[0-9]{2}$'}
+    Offer:
+      type: object
+      required: [slot, account, amount, rank]
+      properties:
+        slot: {$ref: "#/components/schemas/Digest"}
+        account: {type: string}
+        amount: {$ref: "#/components/schemas/Money"}
+        rank: {$ref: "#/components/schemas/Rank"}
+    OpenedChunk:
+      type: object
+      required: [combination, blinds]
+      properties:
+        combination: {$ref: "#/components/schemas/Combination"}
+        blinds: {type: array, items: {$ref: "#/components/schemas/Scalar"}}
+    Order:
+      type: object
+      required: [type, issuedNs, instruction, signature]
+      properties:
+        type: {const: order}
+        issuedNs: {type: string, pattern: '^-?[0-9]+$'}
+        instruction: {$ref: "#/components/schemas/Instruction"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    OrderReply:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        proof: {$ref: "#/components/schemas/Commit"}
+    Outcome:
+      oneOf:
+        - {$ref: "#/components/schemas/Outcome.Applied"}
+        - {$ref: "#/components/schemas/Outcome.Repeated"}
+        - {$ref: "#/components/schemas/Outcome.Listed"}
+        - {$ref: "#/components/schemas/Outcome.Cancelled"}
+        - {$ref: "#/components/schemas/Outcome.Refused"}
+    Outcome.Applied:
+      type: object
+      required: [type]
+      properties:
+        type: {const: applied}
+    Outcome.Cancelled:
+      type: object
+      required: [type, auction, reason]
+      properties:
+        type: {const: cancelled}
+        auction: {$ref: "#/components/schemas/Digest"}
+        reason: {type: string}
+    Outcome.Listed:
+      type: object
+      required: [type, auction]
+      properties:
+        type: {const: listed}
+        auction: {$ref: "#/components/schemas/Digest"}
+    Outcome.Refused:
+      type: object
+      required: [type, refusal, culprit]
+      properties:
+        type: {const: refused}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+        culprit: {type: string}
+    Outcome.Repeated:
+      type: object
+      required: [type]
+      properties:
+        type: {const: repeated}
+    Page:
+      type: object
+      required: [shard, lot, number, lotRows, rows]
+      properties:
+        shard: {type: integer}
+        lot: {type: integer}
+        number: {type: integer}
+        lotRows: {type: integer}
+        rows: {type: array, items: {$ref: "#/components/schemas/Page.Row"}}
+    Page.Row:
+      type: object
+      required: [slot, account, deposit, rank, standing]
+      properties:
+        slot: {$ref: "#/components/schemas/Digest"}
+        account: {type: string}
+        deposit: {$ref: "#/components/schemas/Money"}
+        rank: {$ref: "#/components/schemas/Rank"}
+        replaces: {$ref: "#/components/schemas/Digest"}
+        standing: {$ref: "#/components/schemas/Standing"}
+    Problem.Body:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+    Proof:
+      {type: string, pattern: '^[0-9a-f]{256}$'}
+    ProvedLot:
+      type: object
+      required: [summary, certificate, result, path]
+      properties:
+        summary: {$ref: "#/components/schemas/Summary"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+        result: {$ref: "#/components/schemas/LotResult"}
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+    ProvedPage:
+      type: object
+      required: [page, amounts, path]
+      properties:
+        page: {$ref: "#/components/schemas/Page"}
+        amounts: {type: string, contentEncoding: base16}
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+    ProvedRow:
+      type: object
+      required: [lot, page]
+      properties:
+        lot: {$ref: "#/components/schemas/ProvedLot"}
+        page: {$ref: "#/components/schemas/ProvedPage"}
+    ProvedShares:
+      type: object
+      required: [shares, proof]
+      properties:
+        shares: {$ref: "#/components/schemas/Elements"}
+        proof: {$ref: "#/components/schemas/ShareProof"}
+    Rank:
+      type: object
+      required: [stampNs, shard, lane, batch, index]
+      properties:
+        stampNs: {type: string, pattern: '^-?[0-9]+$'}
+        shard: {type: integer}
+        lane: {$ref: "#/components/schemas/LaneId"}
+        batch: {type: integer}
+        index: {type: integer}
+    Reason:
+      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready]
+    Refusal:
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance]
+    Replies.Auctions:
+      type: object
+      required: [auctions]
+      properties:
+        auctions: {type: array, items: {$ref: "#/components/schemas/AuctionInfo"}}
+        next: {type: integer}
+    Replies.Balances:
+      type: object
+      required: [balances]
+      properties:
+        balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
+        next: {type: integer}
+    Replies.Batches:
+      type: object
+      required: [batches]
+      properties:
+        batches: {type: array, items: {$ref: "#/components/schemas/Batch"}}
+    Replies.Blocks:
+      type: object
+      required: [blocks]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+    Replies.Fates:
+      type: object
+      required: [fates]
+      properties:
+        fates: {type: array, items: {$ref: "#/components/schemas/SlotFate"}}
+    Replies.Pages:
+      type: object
+      required: [pages]
+      properties:
+        pages: {type: array, items: {$ref: "#/components/schemas/ProvedPage"}}
+        next: {$ref: "#/components/schemas/Replies.Place"}
+    Replies.Place:
+      type: object
+      required: [lot, page]
+      properties:
+        lot: {type: integer}
+        page: {type: integer}
+    Replies.SnapshotPage:
+      type: object
+      required: [bytes]
+      properties:
+        bytes: {type: string, contentEncoding: base16}
+    Report:
+      type: object
+      required: [claims, vote]
+      properties:
+        claims: {$ref: "#/components/schemas/Cut"}
+        vote: {$ref: "#/components/schemas/Vote"}
+    Result:
+      type: object
+      required: [auction, revealed, lots]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        revealed: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        lots: {type: array, items: {$ref: "#/components/schemas/LotResult"}}
+    Roster:
+      type: object
+      required: [name, epoch, threshold, shards, exchange, members]
+      properties:
+        name: {type: string}
+        epoch: {type: integer}
+        threshold: {type: integer}
+        shards: {type: integer}
+        exchange: {$ref: "#/components/schemas/VerifyingKey"}
+        members: {type: array, items: {$ref: "#/components/schemas/Roster.Member"}}
+    Roster.Endpoint:
+      type: object
+      required: [host, peerPort, apiPort]
+      properties:
+        host: {type: string}
+        peerPort: {type: integer}
+        apiPort: {type: integer}
+    Roster.Member:
+      type: object
+      required: [name, identity, tlsPin, endpoints]
+      properties:
+        name: {type: string}
+        identity: {$ref: "#/components/schemas/VerifyingKey"}
+        tlsPin: {$ref: "#/components/schemas/Digest"}
+        endpoints: {type: array, items: {$ref: "#/components/schemas/Roster.Endpoint"}}
+    Scalar:
+      {type: string, pattern: '^[0-9a-f]{64}$'}
+    Settlement:
+      type: object
+      required: [result, stored]
+      properties:
+        result: {$ref: "#/components/schemas/CertifiedResult"}
+        stored: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
+    ShareProof:
+      type: object
+      required: [validator, share, a, b, f]
+      properties:
+        validator: {type: integer}
+        share: {$ref: "#/components/schemas/Element"}
+        a: {$ref: "#/components/schemas/Element"}
+        b: {$ref: "#/components/schemas/Element"}
+        f: {$ref: "#/components/schemas/Scalar"}
+    Signature:
+      {type: string, pattern: '^[0-9a-f]{128}$'}
+    SlotFate:
+      oneOf:
+        - {$ref: "#/components/schemas/SlotFate.Included"}
+        - {$ref: "#/components/schemas/SlotFate.Excluded"}
+        - {$ref: "#/components/schemas/SlotFate.Unknown"}
+    SlotFate.Excluded:
+      type: object
+      required: [type]
+      properties:
+        type: {const: excluded}
+    SlotFate.Included:
+      type: object
+      required: [type, proof]
+      properties:
+        type: {const: included}
+        proof: {$ref: "#/components/schemas/ProvedRow"}
+    SlotFate.Unknown:
+      type: object
+      required: [type]
+      properties:
+        type: {const: unknown}
+    Stage:
+      enum: [open, closed, unlocked, settled, cancelled]
+    Standing:
+      enum: [funded, bad_signature, unfunded, withdrawn, applied, void]
+    Status:
+      type: object
+      required: [cluster, validator, shard, clockNs, ready, voting, leader, logHeight]
+      properties:
+        cluster: {$ref: "#/components/schemas/Digest"}
+        validator: {type: integer}
+        shard: {type: integer}
+        clockNs: {type: string, pattern: '^-?[0-9]+$'}
+        ready: {type: boolean}
+        voting: {type: array, items: {type: integer}}
+        leader: {type: integer}
+        logHeight: {type: integer}
+    Summary:
+      type: object
+      required: [auction, revealed, lots]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        revealed: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        lots: {$ref: "#/components/schemas/Digest"}
+    ThresholdKey:
+      type: object
+      required: [threshold, key, shareKeys]
+      properties:
+        threshold: {type: integer}
+        key: {$ref: "#/components/schemas/Element"}
+        shareKeys: {type: array, items: {$ref: "#/components/schemas/Element"}}
+    Tip:
+      type: object
+      required: [lane, number, digest, stampNs]
+      properties:
+        lane: {$ref: "#/components/schemas/LaneId"}
+        number: {type: integer}
+        digest: {$ref: "#/components/schemas/Digest"}
+        stampNs: {type: string, pattern: '^-?[0-9]+$'}
+    VerifyingKey:
+      {type: string, pattern: '^[0-9a-f]{64}$'}
+    Vote:
+      type: object
+      required: [validator, timeNs, boots, signature]
+      properties:
+        validator: {type: integer}
+        timeNs: {type: string, pattern: '^-?[0-9]+$'}
+        boots: {$ref: "#/components/schemas/Boots"}
+        signature: {$ref: "#/components/schemas/Signature"}
