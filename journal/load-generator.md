@@ -1,0 +1,40 @@
+# A load generator that is not the thing measured
+
+## Problem
+
+Waits are counted from the moment a bid was due, so any lateness of the generator is charged to the cluster. The
+summary therefore reports that lateness as a figure of its own.
+
+## Sealing ahead
+
+A bid is sealed under the auction id, which covers the close time. So the close must be chosen before sealing starts,
+and far enough off for sealing to end. A fixed wait is too long for small days and too short for large ones. The
+rehearsal seals for half a second on every core, after a warm-up, and sets the close from that rate. The lead came to
+3 s for 75,000 bids and 6 to 14 s for a million, depending on what else the machine was doing. Rows are sealed in order,
+so a wrong estimate shows as lateness and does not end the run.
+
+## The collector
+
+A million bids at a steady 100,000 a second, against two validators, on a 32-core machine with a load average of 55 to
+120 from other work. These are noisy figures.
+
+| collector | lateness at the 99.9th percentile |
+| --- | --- |
+| G1 | 106 ms and 207 ms. In the first run, young collections during bidding paused for 28 to 112 ms |
+| ZGC | 47 ms, and 92 ms with a profiler on |
+
+The guess had been that one full collection before the opening, to move the sealed bids out of the young generation,
+would keep G1's pauses short. It did not in these runs, where most bids stayed in flight for seconds. `gavel rehearse`
+now runs on ZGC.
+
+In those runs the cluster acknowledged at most 5% of the bids. The generator's eight event loops were each a quarter
+busy, while a validator's busiest threads were nine JIT compilers: it had met the full rate cold, on a machine with no
+idle core. A steady day has no quiet morning, so one that measures capacity should last well beyond the warm-up.
+
+## Ports
+
+Free ports were first found by binding and closing. With several rehearsals starting at once, some died of "address
+already in use". Two causes were removed. The ceremony's network thread could shut down without closing its listening
+socket, so the node in the same process could not bind it. And a port that is free when chosen can be chosen by another
+run before the validator binds it, so a run now claims a block of 64 by holding its first port. The blocks lie below the
+range given to outgoing connections, which could otherwise take a killed validator's port before it restarts.
