@@ -67,8 +67,14 @@ public final class Dialer implements AutoCloseable {
     /** Call it on the loop that is to own the connection. */
     Future<HttpClientConnection> dial(int validator, int shard) {
         Roster.Endpoint endpoint = roster.member(validator).endpoints().get(shard);
-        return agent.connect(new HttpConnectOptions().setHost(endpoint.host()).setPort(endpoint.apiPort()))
-                .compose(connection -> requireKeyOf(validator, connection));
+        try {
+            return agent.connect(
+                            new HttpConnectOptions().setHost(endpoint.host()).setPort(endpoint.apiPort()))
+                    .compose(connection -> requireKeyOf(validator, connection));
+        } catch (IllegalStateException closing) {
+            // Closing ends each connection, and its client then tries to replace it.
+            return Future.failedFuture(closing);
+        }
     }
 
     @Override
