@@ -103,7 +103,7 @@ public final class Validator {
     }
 
     /**
-     * Whether this process has yet to fetch all that it may once have held: batches, results and rows. It is true
+     * Whether this process has yet to fetch all that it may once have held: blocks, batches, results and rows. It is true
      * after every start, since the disk may be an old one. Until it is false, no further disk should be replaced.
      */
     public boolean refilling() {
@@ -191,6 +191,7 @@ public final class Validator {
         }
         refilled |= self.active()
                 && !recovery.refilling()
+                && log.isRefilled()
                 && copier.isIdle()
                 && runs.values().stream().allMatch(AuctionRun::isRefilled);
         return true;

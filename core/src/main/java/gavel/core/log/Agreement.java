@@ -116,6 +116,12 @@ final class Agreement {
         candidates.get(digest).ifPresent(body -> self.send(from, new LogMessage.FetchedBody(body)));
     }
 
+    boolean lacksLockedBody() {
+        return proofs.lock()
+                .filter(lock -> candidates.get(lock.header().commands()).isEmpty())
+                .isPresent();
+    }
+
     void onBody(Peer from, Body body) {
         missingBody().ifPresent(header -> candidates.check(from, header, body, this::advance));
     }

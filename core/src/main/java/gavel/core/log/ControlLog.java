@@ -106,6 +106,11 @@ public final class ControlLog {
         advanceSoon();
     }
 
+    /** Whether it holds the body of the block that it is locked on. If no disk does, the log can never go on. */
+    public boolean isRefilled() {
+        return agreement.filter(Agreement::lacksLockedBody).isEmpty();
+    }
+
     /** Whether it has applied every block up to the highest commit adopted. */
     public boolean caughtUp() {
         return replica.height() >= adoptedHeight;

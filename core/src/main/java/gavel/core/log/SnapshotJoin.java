@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the log at a certified checkpoint, for a process with no blocks or too old a disk. A jump skips the auctions
- * in between, so it is made only as far as 2q - n peers advise: one of them is honest.
+ * in between, so it is made only as far as 2q - n peers advise: one of them is honest. So few may still have the log,
+ * though, that when no block has come for a while, any one peer's offer will do.
  */
 final class SnapshotJoin {
     private static final long PAGE_WAIT_NS = Duration.ofSeconds(1).toNanos();
+    private static final long STRANDED_NS = Duration.ofSeconds(3).toNanos();
 
     private final Self self;
     private final Replica replica;
@@ -29,6 +31,8 @@ final class SnapshotJoin {
     private final NavigableMap<Integer, CertifiedCheckpoint> offers = new TreeMap<>();
     private final List<byte[]> pages = new ArrayList<>();
     private @Nullable CertifiedCheckpoint target;
+    private long offeredAtHeight = -1;
+    private long progressNs;
 
     SnapshotJoin(Self self, Replica replica, Runnable onInstalled) {
         this.self = self;
@@ -43,22 +47,21 @@ final class SnapshotJoin {
     }
 
     void onOffer(Peer from, CertifiedCheckpoint offer) {
-        if (height(offer) <= replica.height() || offer.equals(offers.get(from.validator()))) {
+        if (height(offer) <= replica.height()
+                || !(offer.equals(offers.get(from.validator())) || offer.verify(self.cluster()))) {
             return;
         }
-        if (offer.verify(self.cluster())) {
-            offers.put(from.validator(), offer);
-            offers.values().stream()
-                    .sorted(Comparator.comparingLong(SnapshotJoin::height).reversed())
-                    .skip(self.cluster().overlap() - 1L)
-                    .findFirst()
-                    .filter(advised -> height(advised) > (target == null ? replica.height() : height(target)))
-                    .ifPresent(advised -> {
-                        target = advised;
-                        pages.clear();
-                        ask(from, advised);
-                    });
-        }
+        offers.put(from.validator(), offer);
+        offers.values().stream()
+                .sorted(Comparator.comparingLong(SnapshotJoin::height).reversed())
+                .skip(isStranded() ? 0 : self.cluster().overlap() - 1L)
+                .findFirst()
+                .filter(advised -> height(advised) > (target == null ? replica.height() : height(target)))
+                .ifPresent(advised -> {
+                    target = advised;
+                    pages.clear();
+                    ask(from, advised);
+                });
     }
 
     void tick() {
@@ -80,8 +83,19 @@ final class SnapshotJoin {
         }
     }
 
+    /** Whether offers, and no block or page, have been coming for some time. */
+    private boolean isStranded() {
+        long nowNs = self.host().monotonicNs();
+        if (offeredAtHeight != replica.height()) {
+            offeredAtHeight = replica.height();
+            progressNs = nowNs;
+        }
+        return nowNs - progressNs >= STRANDED_NS;
+    }
+
     private void take(Peer from, CertifiedCheckpoint wanted, byte[] page) {
         pages.add(page);
+        progressNs = self.host().monotonicNs();
         if (pages.size() < wanted.checkpoint().pages().size()) {
             ask(from, wanted);
             return;

@@ -1,6 +1,7 @@
 package gavel.rehearsal.lies;
 
 import gavel.core.message.LaneMessage;
+import gavel.protocol.Cluster;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.CertifiedHeader;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class SmugglersLane {
     private static final int ASKS = 6;
     private static final Duration ASK_AGAIN = Duration.ofMillis(200);
+
+    /** For the rival batch, which goes first to as many voters as the true one can do without. */
+    private static final Duration HEAD_START = Duration.ofMillis(20);
+
     private static final int MOST_HELD_BACK_MS = 3000;
 
     private record Round(Batch batch, Ballot ballot) {}
@@ -71,7 +76,10 @@ final class SmugglersLane {
             round = new Round(
                     batch,
                     new Ballot(forger.cluster(), place.shard(), batch.header().digest()));
-            ask(round, ASKS);
+            Cluster cluster = forger.cluster();
+            forger.host().send(forger.shard().subList(0, cluster.size() - cluster.quorum()), forger.rival(batch));
+            Round asked = round;
+            forger.host().after(HEAD_START, () -> ask(asked, ASKS));
         }
     }
 

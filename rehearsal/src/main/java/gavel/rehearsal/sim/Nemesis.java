@@ -97,6 +97,11 @@ final class Nemesis implements Network.Tap {
             Ambush ambush = new Ambush(step, dice.between(1, most));
             agenda.at(closeNs - dice.spanNs(20, 1500), () -> ambushes.add(ambush));
         }
+        if (kinds.contains(Kind.REPLACE_ALL_DISKS) && dice.chance(0.5)) {
+            agenda.at(
+                    closeNs - dice.spanNs(400, 2000),
+                    () -> faults.strike(Kind.REPLACE_ALL_DISKS, dice.pick(fleet.all())));
+        }
         if (dice.chance(0.3)) {
             agenda.at(closeNs - dice.spanNs(1, 1000), () -> faults.swallow(anyStep()));
         }
