@@ -120,7 +120,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
         List<Peer> peers = cluster().processes(onHost).stream()
                 .filter(peer -> peer.shard() == 0)
                 .toList();
-        try (Supervisor supervisor = new Supervisor(cluster(), peers, JvmSizing.flags(peers.size(), 0))) {
+        try (Supervisor supervisor = new Supervisor(cluster(), peers, JvmSizing.SMALLEST)) {
             supervisor.holdCeremony();
         }
     }

@@ -4,6 +4,14 @@ import java.util.List;
 
 /** JVM flags that let many validators share this machine. */
 public final class JvmSizing {
+    /** For a ceremony or a handful of bids. With these, 21 validators fit in about 3 GB. */
+    public static final List<String> SMALLEST = List.of(
+            "-Xmx64m",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:-UseG1GC",
+            "-XX:+UseSerialGC",
+            "-XX:TrimNativeHeapInterval=2000");
+
     private static final long BASE_HEAP_MB = 160;
     private static final long HEAP_BYTES_PER_BID = 1_500;
 

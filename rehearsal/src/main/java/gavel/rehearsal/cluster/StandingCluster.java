@@ -48,7 +48,7 @@ public record StandingCluster(ClusterFolder folder) {
         try {
             ClusterFolder folder = ClusterFolder.create(dir, validators, threshold, shards, Addresses.loopback());
             List<Peer> peers = folder.processes(_ -> true);
-            try (Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.flags(peers.size(), 0))) {
+            try (Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.SMALLEST)) {
                 supervisor.holdCeremony();
             }
             return new StandingCluster(folder);
