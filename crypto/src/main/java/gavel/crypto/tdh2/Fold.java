@@ -51,11 +51,6 @@ public final class Fold {
         return proof.share().equals(v) && isShare(proof, claimedKey);
     }
 
-    /** Whether the claimed elements are K for each ciphertext. That takes proofs from exactly a quorum. */
-    public boolean provesKeys(List<ShareProof> proofs) {
-        return provesCombination(proofs, key::shareKey);
-    }
-
     /** Whether the claim is true, by the proofs of a quorum whose share keys, as given, combine to the claimed key. */
     public boolean provesCombination(List<ShareProof> proofs, IntFunction<Element> shareKeys) {
         List<Integer> validators = proofs.stream().map(ShareProof::validator).toList();

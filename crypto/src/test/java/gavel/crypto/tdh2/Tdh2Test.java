@@ -53,7 +53,8 @@ class Tdh2Test {
         Elements guess = combine(pretended, range(1, 13));
         assertThat(opened(guess)).isZero();
         Fold fold = asKeys(guess);
-        assertThat(fold.provesKeys(proofs(fold, range(1, 13)))).isFalse();
+        assertThat(fold.provesCombination(proofs(fold, range(1, 13)), KEY::shareKey))
+                .isFalse();
     }
 
     @Test
@@ -67,7 +68,7 @@ class Tdh2Test {
             List<ShareProof> proofs = proofs(fold, range(1, 13));
             proofs.add(
                     extra == 13 ? proofs.getLast() : new ShareProof(extra, last.share(), last.a(), last.b(), last.f()));
-            assertThat(fold.provesKeys(proofs)).isFalse();
+            assertThat(fold.provesCombination(proofs, KEY::shareKey)).isFalse();
         }
         assertThatIllegalArgumentException().isThrownBy(() -> new KeyShare(0, Scalar.ONE));
     }
@@ -154,10 +155,13 @@ class Tdh2Test {
     void anyQuorumProvesTheRightKeysAndNoneProvesWrongOnes() {
         Elements keys = combine(KEY, range(1, 14));
         Fold right = asKeys(keys);
-        assertThat(right.provesKeys(proofs(right, range(8, 21)))).isTrue();
+        assertThat(right.provesCombination(proofs(right, range(8, 21)), KEY::shareKey))
+                .isTrue();
         Fold wrong = asKeys(replaceOne(keys));
-        assertThat(wrong.provesKeys(proofs(wrong, range(8, 21)))).isFalse();
-        assertThat(wrong.provesKeys(proofs(right, range(8, 21)))).isFalse();
+        assertThat(wrong.provesCombination(proofs(wrong, range(8, 21)), KEY::shareKey))
+                .isFalse();
+        assertThat(wrong.provesCombination(proofs(right, range(8, 21)), KEY::shareKey))
+                .isFalse();
     }
 
     @Test
