@@ -57,8 +57,8 @@ self-contained: no other blinds can satisfy it.
 ## Short Lagrange coefficients
 
 The coefficients were first computed one by one, as full 253-bit scalars (03776cf). Over their common denominator the
-numerators for 14 of 21 have about 40 bits, so combining is 14 short multiplications and one long one. The code is no
-longer, and needs no table of inverses. `OpeningBenchmark.combine` went from 54 to 26 µs a bid, but those two runs were
+numerators for 14 of 21 have about 40 bits, so combining is 14 short multiplications and one long one. It also needs
+no table of inverses. `OpeningBenchmark.combine` went from 54 to 26 µs a bid, but those two runs were
 on a loaded machine and the first had an error bar larger than itself. It matters little on a calm day, where one
 validator in 21 pays it before the close. It counts after a wrong blind.
 
