@@ -1,0 +1,86 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { check, type Hex, int, list, long, text } from "./codec.ts";
+import { hash } from "./hash.ts";
+import { type Certificate, Digest, Listing } from "./records.ts";
+
+export interface Member {
+  name: string;
+  identity: Hex;
+  tlsPin: Hex;
+  endpoints: { host: string; apiPort: number }[];
+}
+
+interface ClusterFile {
+  format: string;
+  version: number;
+  id: Hex;
+  roster: { name: string; epoch: number; threshold: number; shards: number; exchange: Hex; members: Member[] };
+  key: { threshold: number; key: Hex; shareKeys: Hex[] };
+}
+
+function fingerprint({ roster, key }: ClusterFile): Hex {
+  const sizes = [roster.epoch, roster.threshold, roster.shards].map(int.encode);
+  const rosterId = roster.members.reduce(
+    (id, member) => hash("roster", id, text.encode(member.name), member.identity, member.tlsPin),
+    hash("roster", text.encode(roster.name), ...sizes, roster.exchange),
+  );
+  return hash("cluster", rosterId, int.encode(key.threshold), key.key, list(Digest).encode(key.shareKeys));
+}
+
+/** The cluster file: all that anyone needs to verify anything that the cluster says. */
+export class Cluster {
+  readonly id: Hex;
+  readonly name: string;
+  readonly members: Member[];
+  readonly quorum: number;
+  readonly shards: number;
+  readonly sealingKey: Hex;
+
+  constructor(json: string) {
+    const file: ClusterFile = JSON.parse(json);
+    check(file.format === "gavel-cluster", "this is not a gavel-cluster file");
+    check(file.version === 1, `the cluster file has format version ${file.version}, not 1`);
+    check(fingerprint(file) === file.id, "the cluster file's content does not match its id");
+    this.id = file.id;
+    this.name = file.roster.name;
+    this.members = file.roster.members;
+    this.quorum = file.roster.threshold;
+    this.shards = file.roster.shards;
+    this.sealingKey = file.key.key;
+  }
+
+  /** 2q - n: the fewest validators that include an honest one. */
+  get overlap(): number {
+    return 2 * this.quorum - this.members.length;
+  }
+
+  shardOf(account: string): number {
+    return Number(BigInt(`0x${hash("shard", text.encode(account)).slice(0, 16)}`) % BigInt(this.shards));
+  }
+
+  auctionId(listing: Listing): Hex {
+    return hash("auction", this.id, Listing.encode(listing));
+  }
+
+  /** Whether exactly a quorum of the shard, whose votes can count together, signed the statement. */
+  certifies(shard: number, statement: Hex, { cohorts }: Certificate): boolean {
+    const votes = cohorts.flatMap(({ boots, signers }) => signers.map((signer) => ({ ...signer, boots })));
+    const bootOf = (boots: number[], validator: number) => boots[validator - 1] ?? 0;
+    return (
+      votes.length === this.quorum &&
+      new Set(votes.map((vote) => vote.validator)).size === this.quorum &&
+      cohorts.every(({ boots, signers }) => boots.length === this.members.length && signers.length > 0) &&
+      votes.every(({ validator, timeNs, boots, signature }) => {
+        const identity = this.members[validator - 1]?.identity;
+        const vote = [int.encode(validator), long.encode(timeNs), list(int).encode(boots)];
+        const signed = hash("vote", this.id, int.encode(shard), statement, ...vote);
+        return (
+          identity !== undefined &&
+          votes.every((other) => bootOf(other.boots, validator) <= bootOf(boots, validator)) &&
+          ed25519.verify(hexToBytes(signature), hexToBytes(signed), hexToBytes(identity), { zip215: true })
+        );
+      })
+    );
+  }
+}

@@ -1,0 +1,132 @@
+/** The records of docs/wire-format.md. Each name is a codec and the type that it decodes to. */
+import type { Value } from "./codec.ts";
+import { bool, bytes, choice, hex, int, list, long, money, optional, record, text, union } from "./codec.ts";
+
+export const Digest = hex(32);
+
+export const Path = record({ index: int, count: int, siblings: list(Digest) });
+export type Path = Value<typeof Path>;
+
+export const Listing = record({
+  name: text,
+  closeNs: long,
+  lots: list(record({ name: text, deposit: optional(money), lowest: money, highest: money })),
+});
+export type Listing = Value<typeof Listing>;
+
+export const AuctionInfo = record({
+  id: Digest,
+  name: text,
+  closeNs: long,
+  lots: int,
+  stage: choice("open", "closed", "unlocked", "settled", "cancelled"),
+  reason: optional(text),
+});
+export type AuctionInfo = Value<typeof AuctionInfo>;
+
+export const Auctions = record({ auctions: list(AuctionInfo), next: optional(int) });
+
+export const Status = record({
+  cluster: Digest,
+  validator: int,
+  shard: int,
+  clockNs: long,
+  ready: bool,
+  voting: list(int),
+  leader: int,
+  logHeight: long,
+});
+export type Status = Value<typeof Status>;
+
+export const Certificate = record({
+  cohorts: list(
+    record({ boots: list(int), signers: list(record({ validator: int, timeNs: long, signature: hex(64) })) }),
+  ),
+});
+export type Certificate = Value<typeof Certificate>;
+
+const LaneId = record({ owner: int, boot: int });
+
+export const BatchHeader = record({
+  auction: Digest,
+  shard: int,
+  lane: LaneId,
+  number: int,
+  first: int,
+  count: int,
+  root: Digest,
+  previous: record({ certified: Digest, root: Digest, stampNs: long }),
+});
+
+const CertifiedHeader = record({ header: BatchHeader, certificate: Certificate });
+
+export const Receipt = record({ next: CertifiedHeader, path: Path });
+export type Receipt = Value<typeof Receipt>;
+
+export const Rank = record({ stampNs: long, shard: int, lane: LaneId, batch: int, index: int });
+export type Rank = Value<typeof Rank>;
+
+const Reason = choice(
+  "unknown_auction",
+  "unknown_lot",
+  "unknown_account",
+  "wrong_shard",
+  "bad_signature",
+  "bad_proof",
+  "insufficient_funds",
+  "too_many_bids",
+  "closed",
+  "cancelled",
+  "busy",
+  "no_quorum",
+  "not_ready",
+);
+export type Reason = Value<typeof Reason>;
+
+export const Answers = record({
+  certificates: list(CertifiedHeader),
+  answers: list(
+    union({
+      acknowledged: record({ certificate: int, path: Path }),
+      refused: record({ reason: Reason, retryAfterMs: int }),
+      pending: record({}),
+    }),
+  ),
+});
+
+export const LotResult = record({
+  lot: text,
+  reserve: optional(money),
+  rows: int,
+  winner: optional(record({ slot: Digest, account: text, amount: money, rank: Rank })),
+});
+export type LotResult = Value<typeof LotResult>;
+
+export const Summary = record({ auction: Digest, revealed: list(Digest), lots: Digest });
+export type Summary = Value<typeof Summary>;
+
+export const CertifiedResult = record({
+  result: record({ auction: Digest, revealed: list(Digest), lots: list(LotResult) }),
+  certificate: Certificate,
+});
+export type CertifiedResult = Value<typeof CertifiedResult>;
+
+export const ProvedLot = record({ summary: Summary, certificate: Certificate, result: LotResult, path: Path });
+export type ProvedLot = Value<typeof ProvedLot>;
+
+const Row = record({
+  slot: Digest,
+  account: text,
+  deposit: money,
+  rank: Rank,
+  replaces: optional(Digest),
+  standing: choice("funded", "bad_signature", "unfunded", "withdrawn", "applied", "void"),
+});
+export type Row = Value<typeof Row>;
+
+export const Page = record({ shard: int, lot: int, number: int, lotRows: int, rows: list(Row) });
+
+export const ProvedPage = record({ page: Page, amounts: bytes, path: Path });
+export type ProvedPage = Value<typeof ProvedPage>;
+
+export const Pages = record({ pages: list(ProvedPage), next: optional(record({ lot: int, page: int })) });

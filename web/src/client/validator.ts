@@ -1,0 +1,121 @@
+import type { Cluster } from "./cluster.ts";
+import { type Codec, check, decode, type Hex } from "./codec.ts";
+import type { LotResult, ProvedPage, Rank, Reason, Receipt } from "./records.ts";
+import { Answers, AuctionInfo, Auctions, CertifiedResult, Listing, Pages, ProvedLot, Status } from "./records.ts";
+import type { Entry } from "./sealer.ts";
+import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
+
+export const WIRE_TYPE = "application/vnd.gavel.wire";
+/** Longer than a validator holds any request. */
+export const TIMEOUT_MS = 15_000;
+const ROWS_PER_PAGE = 64;
+const NOT_YET = 204;
+
+/** One request to one validator's process in a shard: a POST if it has a body. */
+export type Transport = (
+  shard: number,
+  path: string,
+  body?: Uint8Array,
+) => Promise<{ status: number; body: Uint8Array }>;
+
+export type Fate =
+  | { type: "acknowledged"; receipt: Receipt; rank: Rank }
+  | { type: "refused"; reason: Reason }
+  /** There is no receipt, but the entry may be in the revealed set. */
+  | { type: "unknown" };
+
+function problem(status: number, body: Uint8Array): Error {
+  try {
+    return new Error(String(JSON.parse(new TextDecoder().decode(body)).detail));
+  } catch {
+    return new Error(`HTTP status ${status}`);
+  }
+}
+
+/** One validator's answers. Those that have a proof are verified, and the rest are its word. */
+export class Validator {
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly transport: Transport,
+  ) {}
+
+  /** Its word. */
+  status(shard: number): Promise<Status> {
+    return this.ask(Status, shard, "/v1/status");
+  }
+
+  /** Its word. */
+  auction(nameOrId: string): Promise<AuctionInfo> {
+    return this.ask(AuctionInfo, 0, `/v1/auctions/${encodeURIComponent(nameOrId)}`);
+  }
+
+  /** Its word, oldest first. */
+  async auctions(from = 0): Promise<AuctionInfo[]> {
+    const { auctions, next } = await this.ask(Auctions, 0, `/v1/auctions?from=${from}`);
+    return next !== undefined && next > from ? auctions.concat(await this.auctions(next)) : auctions;
+  }
+
+  async listing(auction: Hex): Promise<Listing> {
+    const listing = await this.ask(Listing, 0, `/v1/auctions/${auction}/listing`);
+    check(this.cluster.auctionId(listing) === auction, "the listing is another auction's");
+    return listing;
+  }
+
+  /** Only an acknowledgment is proof. */
+  async send(entry: Entry): Promise<Fate> {
+    const reply = await this.ask(Answers, entry.shard, `/v1/auctions/${entry.auction}/entries`, entry.bytes);
+    const [answer] = reply.answers;
+    if (answer?.type !== "acknowledged") {
+      return answer?.type === "refused" ? { type: "refused", reason: answer.reason } : { type: "unknown" };
+    }
+    const next = reply.certificates[answer.certificate];
+    check(next !== undefined, "an answer names a certificate that is not there");
+    const receipt = { next, path: answer.path };
+    return { type: "acknowledged", receipt, rank: verifyReceipt(this.cluster, entry, receipt) };
+  }
+
+  /** Nothing if there is still no result after `waitMs`. */
+  async result(auction: Hex, waitMs = 0): Promise<LotResult[] | undefined> {
+    const result = await this.poll(CertifiedResult, 0, `/v1/auctions/${auction}/result?waitMs=${waitMs}`);
+    return result && verifyResult(this.cluster, auction, result);
+  }
+
+  async lot(auction: Hex, lot: number, waitMs = 0): Promise<ProvedLot | undefined> {
+    const proved = await this.poll(ProvedLot, 0, `/v1/auctions/${auction}/lots/${lot}?waitMs=${waitMs}`);
+    return proved && verifyLot(this.cluster, auction, lot, proved);
+  }
+
+  /** Nothing until it has stored the rows of every shard, a moment after the result. */
+  async rows(lot: ProvedLot): Promise<RevealedRow[] | undefined> {
+    const shards = await Promise.all(lot.summary.revealed.map((_, shard) => this.pages(lot, shard, 0)));
+    return shards.every((pages) => pages !== undefined) ? verifyRows(lot, shards.flat()) : undefined;
+  }
+
+  private async pages(lot: ProvedLot, shard: number, from: number): Promise<ProvedPage[] | undefined> {
+    const query = `lot=${lot.path.index}&lastLot=${lot.path.index}&page=${from}`;
+    const run = await this.poll(Pages, shard, `/v1/auctions/${lot.summary.auction}/rows?${query}`);
+    if (run?.next === undefined) {
+      return run?.pages;
+    }
+    check(run.next.page > from && run.next.page * ROWS_PER_PAGE < lot.result.rows, "the lot has no such page");
+    const rest = await this.pages(lot, shard, run.next.page);
+    return rest && run.pages.concat(rest);
+  }
+
+  private async ask<T>(codec: Codec<T>, shard: number, path: string, body?: Uint8Array): Promise<T> {
+    const value = await this.poll(codec, shard, path, body);
+    check(value !== undefined, "the reply is empty");
+    return value;
+  }
+
+  private async poll<T>(codec: Codec<T>, shard: number, path: string, body?: Uint8Array): Promise<T | undefined> {
+    const reply = await this.transport(shard, path, body);
+    if (reply.status === NOT_YET) {
+      return undefined;
+    }
+    if (reply.status !== 200) {
+      throw problem(reply.status, reply.body);
+    }
+    return decode(codec, reply.body);
+  }
+}

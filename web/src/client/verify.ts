@@ -1,0 +1,93 @@
+/** Each function returns what a proof shows, or throws `Invalid`. */
+import type { Cluster } from "./cluster.ts";
+import { check, decode, type Hex, long } from "./codec.ts";
+import { hash, leadsTo, merkleRoot } from "./hash.ts";
+import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt, Row } from "./records.ts";
+import { BatchHeader, LotResult, Page, Summary } from "./records.ts";
+import type { Entry } from "./sealer.ts";
+
+const AMOUNT_BYTES = 8;
+
+export type RowStatus = Exclude<Row["standing"], "funded"> | "unopenable" | "over_deposit" | "won" | "lost";
+
+export interface RevealedRow extends Row {
+  amount: bigint | undefined;
+  status: RowStatus;
+}
+
+/** Negative if `a` was acknowledged first. */
+export function compareRanks(a: Rank, b: Rank): number {
+  return (
+    Number(a.stampNs - b.stampNs) ||
+    a.shard - b.shard ||
+    a.lane.owner - b.lane.owner ||
+    a.lane.boot - b.lane.boot ||
+    a.batch - b.batch ||
+    a.index - b.index
+  );
+}
+
+export function verifyReceipt(cluster: Cluster, entry: Entry, { next: { header, certificate }, path }: Receipt): Rank {
+  const { auction, shard, lane, number, previous } = header;
+  check(auction === entry.auction && shard === entry.shard, "the receipt is for another auction or shard");
+  check(leadsTo(path, hash("entry", entry.bytes), previous.root), "the receipt is for another entry");
+  check(
+    cluster.certifies(shard, hash("batch", BatchHeader.encode(header)), certificate),
+    "no quorum signed the receipt",
+  );
+  return { stampNs: previous.stampNs, shard, lane, batch: number - 1, index: path.index };
+}
+
+const lotLeaf = (lot: LotResult) => hash("lot-result", LotResult.encode(lot));
+
+function verifySummary(cluster: Cluster, auction: Hex, summary: Summary, certificate: Certificate): void {
+  check(summary.auction === auction, "the result is another auction's");
+  check(cluster.certifies(0, hash("result", Summary.encode(summary)), certificate), "no quorum signed the result");
+}
+
+/** Every lot's result, in the listing's order. */
+export function verifyResult(cluster: Cluster, auction: Hex, { result, certificate }: CertifiedResult): LotResult[] {
+  verifySummary(cluster, auction, { ...result, lots: merkleRoot(result.lots.map(lotLeaf)) }, certificate);
+  return result.lots;
+}
+
+export function verifyLot(cluster: Cluster, auction: Hex, lot: number, proved: ProvedLot): ProvedLot {
+  const { summary, certificate, result, path } = proved;
+  check(path.index === lot && leadsTo(path, lotLeaf(result), summary.lots), "this is not that lot's result");
+  verifySummary(cluster, auction, summary, certificate);
+  return proved;
+}
+
+function statusOf(row: Row, amount: bigint | undefined, { winner }: LotResult): RowStatus {
+  if (row.standing !== "funded") {
+    return row.standing;
+  }
+  if (amount === undefined) {
+    return "unopenable";
+  }
+  if (amount > row.deposit) {
+    return "over_deposit";
+  }
+  return row.slot === winner?.slot ? "won" : "lost";
+}
+
+function verifyPage(lot: ProvedLot, { page, amounts, path }: ProvedPage): RevealedRow[] {
+  const leaf = hash("page", hash("page-rows", Page.encode(page)), amounts);
+  check(
+    page.lot === lot.path.index && leadsTo(path, leaf, lot.summary.revealed[page.shard]),
+    "a page of bids is not part of this lot's result",
+  );
+  return page.rows.map((row, at) => {
+    const cents = decode(long, amounts.subarray(AMOUNT_BYTES * at, AMOUNT_BYTES * (at + 1)));
+    const amount = cents < 0n ? undefined : cents;
+    return { ...row, amount, status: statusOf(row, amount, lot.result) };
+  });
+}
+
+/** The whole revealed set of a verified lot, in rank order, from its pages in every shard. */
+export function verifyRows(lot: ProvedLot, pages: ProvedPage[]): RevealedRow[] {
+  const distinct = new Map(pages.map((proved) => [`${proved.page.shard}/${proved.page.number}`, proved]));
+  const rows = [...distinct.values()].flatMap((page) => verifyPage(lot, page));
+  check(rows.length === lot.result.rows, `the lot has ${lot.result.rows} rows, and its pages hold ${rows.length}`);
+  return rows.sort((a, b) => compareRanks(a.rank, b.rank));
+}

@@ -1,0 +1,101 @@
+/** The vectors that the Java code makes and checks, in its WireVectorsTest. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import * as gavel from "../src/client/index.ts";
+import { cents } from "../src/desk/api.ts";
+
+interface Case {
+  name: string;
+  valid: boolean;
+  bytes: string;
+}
+
+const { decode, Invalid } = gavel;
+const vectors = JSON.parse(
+  readFileSync(new URL("../../protocol/src/test/resources/wire-vectors.json", import.meta.url), "utf8"),
+);
+const { auction } = vectors;
+const cluster = new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
+const sealer = new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed));
+const [first] = vectors.entries;
+const entry = { auction, shard: vectors.shard, slot: first.slot, bytes: hexToBytes(first.entry) };
+
+function verdicts(kind: string, cases: Case[], verify: (bytes: Uint8Array) => unknown) {
+  assert.ok(cases.length > 0);
+  for (const { name, valid, bytes } of cases) {
+    const run = () => verify(hexToBytes(bytes));
+    test(`${kind}: ${valid ? "accepts" : "refuses"} ${name}`, () => (valid ? void run() : assert.throws(run, Invalid)));
+  }
+}
+
+test("ids and shards", () => {
+  assert.equal(cluster.auctionId(decode(gavel.Listing, hexToBytes(vectors.listing))), auction);
+  assert.equal(cluster.shardOf(vectors.account), vectors.shard);
+});
+
+test("an edited cluster file is refused", () => {
+  const edited = { ...vectors.cluster, roster: { ...vectors.cluster.roster, threshold: 1 } };
+  assert.throws(() => new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...edited })), Invalid);
+});
+
+test("a bid, a replacement and a withdrawal have Java's bytes", () => {
+  for (const { lot, amount, deposit, replaces, random, slot, entry } of vectors.entries) {
+    const draws = [...hexToBytes(random)];
+    const made = amount
+      ? sealer.bid({ lot, amountCents: cents(amount), depositCents: cents(deposit), replaces }, (size) =>
+          Uint8Array.from(draws.splice(0, size)),
+        )
+      : sealer.withdrawal(lot, replaces);
+    assert.deepEqual([made.slot, bytesToHex(made.bytes)], [slot, entry]);
+  }
+});
+
+test("a draft out of range is not sealed", () => {
+  const draft = { lot: 0, amountCents: 1n, depositCents: 2n };
+  const slips = [
+    { lot: -1 },
+    { lot: 0.5 },
+    { amountCents: -1n },
+    { depositCents: gavel.MAX_CENTS + 1n },
+    { replaces: "00" },
+  ];
+  for (const slip of slips) {
+    assert.throws(() => sealer.bid({ ...draft, ...slip }), Invalid);
+  }
+});
+
+verdicts("receipt", vectors.receipts, (bytes) => gavel.verifyReceipt(cluster, entry, decode(gavel.Receipt, bytes)));
+verdicts("result", vectors.results, (bytes) =>
+  gavel.verifyResult(cluster, auction, decode(gavel.CertifiedResult, bytes)),
+);
+verdicts("lot", vectors.lots, (bytes) => gavel.verifyLot(cluster, auction, 2, decode(gavel.ProvedLot, bytes)));
+verdicts("listing", vectors.malformedListings, (bytes) => decode(gavel.Listing, bytes));
+
+test("a revealed set has Java's order and statuses, and must be whole and unchanged", () => {
+  const lot = decode(gavel.ProvedLot, hexToBytes(vectors.lots[0].bytes));
+  const [one, other] = vectors.pages.map((page: string) => decode(gavel.ProvedPage, hexToBytes(page)));
+  assert.deepEqual(
+    gavel.verifyRows(lot, [other, one]).map((row) => row.status),
+    vectors.statuses,
+  );
+  assert.throws(() => gavel.verifyRows(lot, [one]), Invalid);
+  assert.throws(() => gavel.verifyRows(lot, [one, one]), Invalid);
+  assert.throws(() => gavel.verifyRows(lot, [one, { ...other, amounts: one.amounts }]), Invalid);
+  assert.throws(() => gavel.verifyLot(cluster, auction, 1, lot), Invalid);
+});
+
+test("a refusal is final only when 2q - n validators give it", async () => {
+  const refusal = gavel.Answers.encode({
+    certificates: [],
+    answers: [{ type: "refused", reason: "closed", retryAfterMs: 0 }],
+  });
+  const refusedBy = (count: number) =>
+    new gavel.Client(cluster, (member) => async () => {
+      assert.ok(cluster.members.indexOf(member) < count, "unreachable");
+      return { status: 200, body: refusal };
+    }).place(entry);
+  assert.deepEqual(await refusedBy(1), { type: "unknown" });
+  assert.deepEqual(await refusedBy(2), { type: "refused", reason: "closed" });
+});
