@@ -10,6 +10,7 @@ import gavel.protocol.Names;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
@@ -18,6 +19,7 @@ import gavel.protocol.opening.LotShares;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.ProvedLots;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
@@ -29,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -124,6 +127,27 @@ public final class Reader {
                 })
                 .patiently()
                 .proven();
+    }
+
+    /** The same for several lots, in the order given, at little more than the cost of one. */
+    public CompletableFuture<List<ProvedLot>> lots(Digest auction, List<Integer> lots) {
+        List<CompletableFuture<List<ProvedLot>>> runs = lots.stream()
+                .gather(Gatherers.windowFixed(Limits.LOTS))
+                .map(run -> inquire(
+                                0, Call.get(Urls.lots(auction, run) + "&waitMs=" + Inquiry.POLL.toMillis()), reply -> {
+                                    ProvedLots proved = reply.as(ProvedLots.class);
+                                    boolean asked = proved.each().stream()
+                                            .map(ProvedLot::lot)
+                                            .toList()
+                                            .equals(run);
+                                    return verified(proved, asked && proved.verify(cluster, auction))
+                                            .each();
+                                })
+                        .patiently()
+                        .proven())
+                .toList();
+        return Futures.map(
+                Futures.all(runs), all -> all.stream().flatMap(List::stream).toList());
     }
 
     /** One lot's whole revealed set, in rank order. */

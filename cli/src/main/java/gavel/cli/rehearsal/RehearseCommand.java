@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
             PartCommands.ListLots.class,
             PartCommands.Load.class,
             PartCommands.Merge.class,
-            PartCommands.Check.class
+            PartCommands.Check.class,
+            ReadersCommand.class
         })
 public final class RehearseCommand extends VerdictAction {
     @Parameters(paramLabel = "WORKLOAD_DIR", arity = "0..1", description = "The day to replay.")

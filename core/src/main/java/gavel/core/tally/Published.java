@@ -2,8 +2,10 @@ package gavel.core.tally;
 
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.ProvedLots;
 import gavel.protocol.tally.Summary;
 import gavel.wire.MerkleTree;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An auction's certified result, ready to be served many times over. Safe from any thread. */
@@ -35,6 +37,16 @@ public final class Published {
     public ProvedLot lot(int lot) {
         return new ProvedLot(
                 summary(), result.certificate(), result.result().lots().get(lot), tree().path(lot));
+    }
+
+    public ProvedLots lots(List<Integer> lots) {
+        MerkleTree paths = tree();
+        return new ProvedLots(
+                summary(),
+                result.certificate(),
+                lots.stream()
+                        .map(lot -> new ProvedLots.Lot(result.result().lots().get(lot), paths.path(lot)))
+                        .toList());
     }
 
     private synchronized MerkleTree tree() {

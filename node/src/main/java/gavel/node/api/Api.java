@@ -40,6 +40,7 @@ public final class Api implements AutoCloseable {
                 post(AUCTION + "/entries", bids::submit),
                 post(AUCTION + "/receipts", bids::receipts),
                 post(AUCTION + "/fates", bids::fates),
+                get(AUCTION + "/lots", results::lots),
                 get(AUCTION + "/lots/:lot", results::lot),
                 get(AUCTION + "/lots/:lot/shares", results::shares),
                 get(AUCTION + "/result", results::result),

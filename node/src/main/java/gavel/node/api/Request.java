@@ -12,17 +12,21 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One HTTP request. Read its parameters on its event loop, where its route starts; reply from any thread. Only the
  * first reply counts.
  */
 final class Request {
+    private static final Pattern DIGITS = Pattern.compile("[0-9]{1,10}");
     private static final CharSequence WIRE = HttpHeaders.createOptimized(Urls.WIRE_TYPE);
     private static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
 
@@ -69,12 +73,18 @@ final class Request {
 
     /** A whole number from 0 to {@code most}. */
     Optional<Integer> number(String name, int most) {
-        return text(name).map(text -> {
-            if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) > most) {
-                throw new Problem(Problem.Kind.MALFORMED, name + " must be a whole number from 0 to " + most);
-            }
-            return Integer.parseInt(text);
-        });
+        return text(name).map(text -> number(name, text, most));
+    }
+
+    /** One to {@code mostCount} positions, with commas between them. */
+    List<Integer> positions(String name, int mostCount) {
+        String[] parts = text(name).orElse("").split(",", mostCount + 1);
+        if (parts.length > mostCount) {
+            throw new Problem(Problem.Kind.TOO_LARGE, "a request has at most " + mostCount + " " + name);
+        }
+        return Stream.of(parts)
+                .map(part -> number("each of " + name, part, Integer.MAX_VALUE))
+                .toList();
     }
 
     /** Where a list starts. */
@@ -152,6 +162,13 @@ final class Request {
             }
             end(body.status(), Problem.MEDIA_TYPE, Json.encode(body));
         });
+    }
+
+    private static int number(String name, String text, int most) {
+        if (!DIGITS.matcher(text).matches() || Long.parseLong(text) > most) {
+            throw new Problem(Problem.Kind.MALFORMED, name + " must be a whole number from 0 to " + most);
+        }
+        return Integer.parseInt(text);
     }
 
     private boolean isOpen() {

@@ -8,6 +8,7 @@ import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.ProvedPage;
 import gavel.wire.Digest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,14 @@ final class ResultRoutes {
     void lot(Request request) {
         int lot = request.position("lot");
         await(request, published -> request.reply(published.lot(checked(lot, published))));
+    }
+
+    void lots(Request request) {
+        List<Integer> lots = request.positions("lots", Limits.LOTS);
+        await(request, published -> {
+            checked(Collections.max(lots), published);
+            request.reply(published.lots(lots));
+        });
     }
 
     void rows(Request request) {

@@ -143,6 +143,27 @@ paths:
             application/vnd.gavel.wire: {}
         "204": {$ref: "#/components/responses/NotYet"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/lots:
+    get:
+      operationId: lots
+      summary: Several lots' results
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - name: lots
+          in: query
+          required: true
+          description: Their positions in the listing.
+          explode: false
+          schema: {type: array, minItems: 1, maxItems: 256, items: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: In the order asked, under one certificate.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ProvedLots"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/lots/{lot}:
     get:
       operationId: lot
@@ -929,6 +950,19 @@ components:
       properties:
         summary: {$ref: "#/components/schemas/Summary"}
         certificate: {$ref: "#/components/schemas/Certificate"}
+        result: {$ref: "#/components/schemas/LotResult"}
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+    ProvedLots:
+      type: object
+      required: [summary, certificate, lots]
+      properties:
+        summary: {$ref: "#/components/schemas/Summary"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+        lots: {type: array, items: {$ref: "#/components/schemas/ProvedLots.Lot"}}
+    ProvedLots.Lot:
+      type: object
+      required: [result, path]
+      properties:
         result: {$ref: "#/components/schemas/LotResult"}
         path: {$ref: "#/components/schemas/MerkleTree.Path"}
     ProvedPage:

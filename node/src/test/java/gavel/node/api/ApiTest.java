@@ -20,6 +20,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Balance;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Reason;
 import gavel.protocol.api.Urls;
@@ -47,6 +48,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -158,6 +160,20 @@ class ApiTest {
     void theListingIsFoundByName() {
         assertThat(reader.auctions().join()).contains(reader.auction("day").join());
         assertThat(reader.listing(reader.auction("day").join().id()).join()).isEqualTo(listing);
+    }
+
+    @Test
+    void severalLotsComeAsEachWouldAlone() {
+        assertThat(reader.lots(auction, List.of(1, 0)).join())
+                .extracting(lot -> lot.result())
+                .containsExactly(
+                        result.result().lots().get(1), result.result().lots().get(0));
+        assertThat(reader.lots(auction, Collections.nCopies(Limits.LOTS + 1, 1)).join())
+                .hasSize(Limits.LOTS + 1);
+        assertThat(reader.lots(auction, List.of(0, 99)))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withMessageContaining("lots are numbered 0 to");
     }
 
     @Test

@@ -13,6 +13,7 @@ import gavel.protocol.log.OrderReply;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.ProvedLots;
 import io.vertx.core.Vertx;
 import io.vertx.core.json.JsonObject;
 import io.vertx.openapi.contract.OpenAPIContract;
@@ -30,6 +31,7 @@ class OpenApiTest {
                             Answers.class,
                             AccountInfo.class,
                             CertifiedResult.class,
+                            ProvedLots.class,
                             LotShares.class,
                             OpenedChunk.class,
                             Ended.class,

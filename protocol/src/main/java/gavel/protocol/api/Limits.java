@@ -7,6 +7,9 @@ public final class Limits {
     /** Slots in a question about receipts or fates. */
     public static final int SLOTS = 256;
 
+    /** Lots in a question about results. */
+    public static final int LOTS = 256;
+
     public static final int ORDER_BYTES = 16 << 20;
     public static final int AUCTIONS_PER_PAGE = 100;
     public static final int ACCOUNTS_PER_PAGE = 2_000;

@@ -3,6 +3,8 @@ package gavel.protocol.api;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Where things are in version 1 of the API. The OpenAPI file describes each. */
 public final class Urls {
@@ -52,6 +54,11 @@ public final class Urls {
 
     public static String lot(Digest auction, int lot) {
         return auction(auction) + "/lots/" + lot;
+    }
+
+    public static String lots(Digest auction, List<Integer> lots) {
+        return auction(auction) + "/lots?lots="
+                + lots.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 
     public static String shares(Digest auction, int lot) {
