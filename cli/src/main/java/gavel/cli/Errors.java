@@ -16,7 +16,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns whatever a command throws into one line and an exit code. GAVEL_DEBUG=1 adds the stack trace. */
-final class Errors {
+public final class Errors {
     record Report(String error, int exitCode) {}
 
     private Errors() {}
@@ -40,7 +40,7 @@ final class Errors {
         return report(command, explain(error));
     }
 
-    private static Failure explain(Throwable error) {
+    public static Failure explain(Throwable error) {
         return switch (error) {
             case Failure failure -> failure;
             case CompletionException _, ExecutionException _, UncheckedIOException _

@@ -1,6 +1,7 @@
 package gavel.cli;
 
 import gavel.cli.audit.AuditCommand;
+import gavel.cli.desk.DeskCommand;
 import gavel.cli.exchange.ExchangeCommand;
 import gavel.cli.rehearsal.ClusterCommand;
 import gavel.cli.rehearsal.DemoCommand;
@@ -43,6 +44,7 @@ public final class Gavel {
             AccountCommand.class,
             AuctionCommand.class,
             BidCommand.class,
+            DeskCommand.class,
             ExchangeCommand.class,
             ValidatorCommand.class,
             SimulateCommand.class,

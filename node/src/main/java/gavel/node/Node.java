@@ -20,6 +20,7 @@ import gavel.node.store.StoreException;
 import gavel.node.watch.Health;
 import gavel.node.watch.Metrics;
 import gavel.node.watch.Monitor;
+import gavel.node.web.Board;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import java.io.IOException;
@@ -80,8 +81,10 @@ public final class Node implements AutoCloseable {
             metrics.gauge("client_connections", "Open connections to the API", server::connections);
 
             network.listen();
+            Board board = new Board(cluster, self);
             server.listen(router -> {
                 api.mount(router);
+                board.mount(router);
                 monitor.mount(router);
                 metrics.mount(router);
             });

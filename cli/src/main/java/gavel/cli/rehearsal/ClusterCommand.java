@@ -4,6 +4,7 @@ import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.cli.Gavel;
 import gavel.core.Peer;
+import gavel.node.web.Board;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.api.Status;
@@ -81,6 +82,7 @@ public final class ClusterCommand {
                             folder.exchangeKeyFile().toString()),
                     out -> {
                         out.printf("%d validators are up, with a quorum of %d.%n", cluster.size(), cluster.quorum());
+                        out.println("Board:          " + Board.address(cluster, 1));
                         out.println("Cluster file:   " + folder.clusterFile());
                         out.println("Exchange's key: " + folder.exchangeKeyFile());
                     });

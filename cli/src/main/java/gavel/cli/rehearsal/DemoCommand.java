@@ -2,16 +2,20 @@ package gavel.cli.rehearsal;
 
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.cli.Gavel;
+import gavel.node.web.Board;
 import gavel.rehearsal.Demo;
 import gavel.rehearsal.Practice;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.JvmSizing;
 import gavel.rehearsal.cluster.ScratchFolder;
+import gavel.rehearsal.cluster.StandingCluster;
 import gavel.rehearsal.cluster.Supervisor;
 import gavel.rehearsal.load.Observer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +26,7 @@ import picocli.CommandLine.Option;
         description = "Start validators on this machine, hold the key ceremony and a small auction, and stop them.",
         footer = "  gavel demo --keep")
 public final class DemoCommand extends Action {
-    @Option(names = "--keep", description = "Leave the cluster up, in --dir, and print the commands to bid on it.")
+    @Option(names = "--keep", description = "Leave the cluster up, in --dir, with a board and a desk to bid at.")
     private boolean keep;
 
     @Mixin
@@ -34,10 +38,17 @@ public final class DemoCommand extends Action {
     @Override
     protected Exit run() throws Exception {
         if (keep) {
-            ClusterFolder folder = place.up(size, 1, this::say).folder();
+            StandingCluster standing = place.up(size, 1, this::say);
+            ClusterFolder folder = standing.folder();
             try (Observer observer = new Observer(folder.cluster())) {
                 auction(folder, observer);
-                say(nextSteps(folder, Practice.open(observer.client(), folder)));
+                Practice practice = Practice.open(observer.client(), folder);
+                String desk = standing.openDesk(List.of(
+                        Gavel.class.getName(),
+                        "desk",
+                        "--cluster=" + folder.clusterFile(),
+                        "--account=" + practice.account().path()));
+                say(nextSteps(folder, practice, desk));
             }
             return Exit.OK;
         }
@@ -64,10 +75,15 @@ public final class DemoCommand extends Action {
         print(Map.of("lots", new Demo(observer, folder.exchange(), this::say).run()), _ -> {});
     }
 
-    private String nextSteps(ClusterFolder folder, Practice practice) {
+    private String nextSteps(ClusterFolder folder, Practice practice, String desk) {
         return """
 
-                The cluster is still up, with a funded account for you and an auction that closes in %d minutes:
+                The cluster is still up, with a funded account for you and an auction that closes in %d minutes.
+
+                  The board: %s  (your browser will warn that its certificate is self-signed)
+                  The desk:  %s
+
+                Or bid from here:
 
                   export GAVEL_CLUSTER=%s GAVEL_ACCOUNT=%s GAVEL_EXCHANGE_KEY=%s
                   ./gavel auction lots
@@ -77,6 +93,8 @@ public final class DemoCommand extends Action {
 
                 Stop it with: ./gavel cluster down --dir %s""".formatted(
                         Practice.BIDDING.toMinutes(),
+                        Board.address(folder.cluster(), 1),
+                        desk,
                         quoted(folder.clusterFile()),
                         quoted(practice.account().path()),
                         quoted(folder.exchangeKeyFile()),

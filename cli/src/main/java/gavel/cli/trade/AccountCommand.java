@@ -95,7 +95,7 @@ public final class AccountCommand {
         record Funds(Balance balance, Money free) {}
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             Balance balance = trader.account().balance();
             print(new Funds(balance, balance.free()), out -> {
                 out.println(balance.account() + (balance.suspended() ? " (suspended from later auctions)" : ""));
@@ -127,7 +127,7 @@ public final class AccountCommand {
         private TableOptions table;
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.closed(client);
             List<Won> won = trader.winnings(auction).stream().map(Winnings::won).toList();
             String owed = Words.sum(won.stream().map(Won::price));

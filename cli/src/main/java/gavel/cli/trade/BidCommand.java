@@ -129,7 +129,7 @@ public final class BidCommand {
         private TableOptions table;
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.current(client);
             List<OwnBid> bids = trader.bids(auction).refresh();
             Report<OwnBid> report =
@@ -157,7 +157,7 @@ public final class BidCommand {
         private AuctionOption which;
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             ReceiptFile receipt = trader.bids(which.current(client)).receipt(bid);
             ReceiptFile.FORMAT.write(file, receipt);
             print(receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));

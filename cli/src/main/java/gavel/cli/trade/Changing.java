@@ -26,7 +26,7 @@ abstract class Changing extends TraderAction {
     abstract OwnBid change(Bids bids);
 
     @Override
-    final Exit run(Client client, Trader trader) {
+    protected final Exit run(Client client, Trader trader) {
         OwnBid changed = change(trader.bids(which.open(client)));
         print(changed, out -> out.println(BidCommand.line(changed)));
         return BidCommand.exit(List.of(changed));

@@ -87,7 +87,7 @@ abstract class Placing extends TraderAction {
         private String reference = "";
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference);
             Bids.Placed placed = trader.bids(which.open(client)).place(List.of(wish), force.on, Progress.NONE);
             print(
@@ -112,7 +112,7 @@ abstract class Placing extends TraderAction {
         private TableOptions table;
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             List<Wish> wishes = rows(Wish.FILE, file);
             return placeAll(trader, which.open(client), wishes, table);
         }
@@ -134,7 +134,7 @@ abstract class Placing extends TraderAction {
         private TableOptions table;
 
         @Override
-        Exit run(Client client, Trader trader) {
+        protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.open(client);
             String name = from == null ? auction.name() : from;
             Bids earlier = Futures.await(client.reader().auctions()).reversed().stream()

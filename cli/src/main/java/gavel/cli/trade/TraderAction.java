@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A command that acts for one account. */
-abstract class TraderAction extends ClusterAction {
+public abstract class TraderAction extends ClusterAction {
     static final class FolderOption {
         @Option(
                 names = "--account",
@@ -28,10 +28,10 @@ abstract class TraderAction extends ClusterAction {
     @Mixin
     private FolderOption folder;
 
-    abstract Exit run(Client client, Trader trader);
+    protected abstract Exit run(Client client, Trader trader) throws Exception;
 
     @Override
-    protected final Exit run(Client client) {
+    protected final Exit run(Client client) throws Exception {
         return run(client, new Trader(client, folder.open()));
     }
 }

@@ -28,12 +28,16 @@ public record ProcessFolder(Peer peer, Path dir) {
 
     /** Starts a JVM that writes to this process's log. */
     Process spawn(List<String> jvmFlags, List<String> mainAndArguments) throws IOException {
+        return spawn(jvmFlags, mainAndArguments, log());
+    }
+
+    static Process spawn(List<String> jvmFlags, List<String> mainAndArguments, Path log) throws IOException {
         List<String> command = new ArrayList<>(Jvm.validatorCommand());
         command.addAll(jvmFlags);
         command.addAll(mainAndArguments);
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                 .start();
     }
 

@@ -1,6 +1,7 @@
 package gavel.rehearsal.cluster;
 
 import gavel.core.Peer;
+import gavel.protocol.file.DurableFiles;
 import gavel.rehearsal.files.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,11 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A local cluster of the validators that users run, which stays up after the command that started it. */
 public record StandingCluster(ClusterFolder folder) {
     private static final long ROOM_FOR_BIDS = 100_000;
+    private static final String DESK_HEAP = "-Xmx512m";
+    private static final Pattern ADDRESS = Pattern.compile("http://\\S+\\R");
     private static final Duration STOP_WITHIN = Duration.ofSeconds(10);
 
     /** A process id is only ours while the process has the start time that we noted. */
@@ -91,18 +96,38 @@ public record StandingCluster(ClusterFolder folder) {
         }
     }
 
+    /**
+     * Starts a trader's desk, in place of any earlier one, to run until {@link #down}. Returns its address.
+     *
+     * @param run a main class and its arguments
+     */
+    public String openDesk(List<String> run) throws IOException, InterruptedException {
+        running(deskPidFile()).ifPresent(ProcessHandle::destroy);
+        Path log = folder.dir().resolve("desk.log");
+        // The address holds the desk's token.
+        DurableFiles.writeSecret(log, new byte[0]);
+        Process desk = ProcessFolder.spawn(List.of(DESK_HEAP), run, log);
+        JsonFiles.write(deskPidFile(), Started.of(desk.toHandle()));
+        Patience.await(
+                "the desk",
+                () -> !desk.isAlive() || ADDRESS.matcher(Files.readString(log)).find());
+        Matcher address = ADDRESS.matcher(Files.readString(log));
+        if (!address.find()) {
+            throw new IOException("the desk stopped: see " + log);
+        }
+        return address.group().strip();
+    }
+
     /** Stops every process, keeps the data, and says how many were running. */
     public int down() throws IOException, InterruptedException {
-        List<ProcessHandle> running = processes().stream()
-                .flatMap(process -> running(process).stream())
-                .toList();
+        List<ProcessHandle> running = allRunning();
         running.forEach(ProcessHandle::destroy);
         long startNs = System.nanoTime();
         Patience.await("the validators to stop", () -> {
             if (System.nanoTime() - startNs > STOP_WITHIN.toNanos()) {
                 running.forEach(ProcessHandle::destroyForcibly);
             }
-            return processes().stream().allMatch(process -> running(process).isEmpty());
+            return allRunning().isEmpty();
         });
         return running.size();
     }
@@ -114,9 +139,21 @@ public record StandingCluster(ClusterFolder folder) {
     }
 
     public Optional<ProcessHandle> running(ProcessFolder process) {
-        return Files.exists(pidFile(process))
-                ? JsonFiles.read(pidFile(process), Started.class).find()
-                : Optional.empty();
+        return running(pidFile(process));
+    }
+
+    private List<ProcessHandle> allRunning() {
+        return Stream.concat(processes().stream().map(StandingCluster::pidFile), Stream.of(deskPidFile()))
+                .flatMap(file -> running(file).stream())
+                .toList();
+    }
+
+    private static Optional<ProcessHandle> running(Path pidFile) {
+        return Files.exists(pidFile) ? JsonFiles.read(pidFile, Started.class).find() : Optional.empty();
+    }
+
+    private Path deskPidFile() {
+        return folder.dir().resolve("desk-process.json");
     }
 
     private static Path pidFile(ProcessFolder process) {

@@ -1,0 +1,105 @@
+package gavel.cli.desk;
+
+import gavel.client.sheet.Sheet;
+import gavel.node.web.Page;
+import gavel.protocol.file.Json;
+import gavel.wire.Digest;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.ext.web.Route;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.BodyHandler;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** Serves a {@link Desk} and its page, on the loopback alone. */
+final class DeskServer implements AutoCloseable {
+    private static final String AUCTION = "/api/auctions/:auction/";
+
+    private final Gate gate = new Gate();
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setEventLoopPoolSize(1)
+            .setUseDaemonThread(true)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+
+    /** Returns the address to open, which is as secret as the account's key while the desk runs. */
+    String listen(Desk desk, int port) throws IOException {
+        try {
+            return gate.address(vertx.createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
+                    .requestHandler(routes(desk))
+                    .listen(port, Gate.HOST)
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .actualPort());
+        } catch (CompletionException e) {
+            throw new IOException("cannot listen on port " + port + ": " + e.getCause(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    private Router routes(Desk desk) {
+        Router router = Router.router(vertx);
+        router.route().handler(gate::requireOwnOrigin);
+        new Page(DeskServer.class, "desk").mount(router);
+        router.route().handler(gate::requireToken);
+        router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
+
+        serve(router.get("/api/overview"), _ -> desk.overview());
+        serve(router.get("/api/sending"), _ -> desk.sending());
+        serve(router.get(AUCTION + "lots"), http -> desk.lots(auction(http)));
+        serve(router.get(AUCTION + "bids"), http -> desk.ownBids(auction(http)));
+        serve(
+                router.post(AUCTION + "preview"),
+                http -> desk.preview(auction(http), body(http, Desk.Typed.class), force(http)));
+        serve(
+                router.post(AUCTION + "preview-file"),
+                http -> desk.preview(
+                        auction(http), http.request().getParam("name", "the file"), bytes(http), force(http)));
+        serve(
+                router.post(AUCTION + "place"),
+                http -> desk.place(auction(http), body(http, Desk.Confirmed.class), force(http)));
+        serve(
+                router.post(AUCTION + "replace"),
+                http -> desk.replace(auction(http), body(http, Desk.Replacement.class), force(http)));
+        serve(
+                router.post(AUCTION + "withdraw"),
+                http -> desk.withdraw(auction(http), body(http, Desk.Withdrawal.class)));
+
+        Answer tooLarge = Answer.problem(413, "The file is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
+        return router.errorHandler(413, tooLarge::send);
+    }
+
+    private void serve(Route route, Function<RoutingContext, Object> action) {
+        route.handler(http -> vertx.executeBlocking(() -> new Answer(200, action.apply(http)), false)
+                .otherwise(Answer::failure)
+                .onSuccess(answer -> answer.send(http)));
+    }
+
+    private static Digest auction(RoutingContext http) {
+        return Digest.fromHex(Objects.requireNonNull(http.pathParam("auction")));
+    }
+
+    private static boolean force(RoutingContext http) {
+        return Boolean.parseBoolean(http.request().getParam("force"));
+    }
+
+    private static byte[] bytes(RoutingContext http) {
+        return Objects.requireNonNullElseGet(http.body().buffer(), Buffer::buffer)
+                .getBytes();
+    }
+
+    private static <T> T body(RoutingContext http, Class<T> type) {
+        return Json.decode(type, bytes(http));
+    }
+}

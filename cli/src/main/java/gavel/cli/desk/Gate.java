@@ -1,0 +1,66 @@
+package gavel.cli.desk;
+
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.HostAndPort;
+import io.vertx.ext.web.RoutingContext;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Objects;
+
+/**
+ * Keeps other pages and other users of this machine out. The token is in a header and not a cookie, because a browser
+ * sends a cookie to every port of a host, whichever page asks.
+ */
+final class Gate {
+    static final String HOST = "127.0.0.1";
+    private static final int TOKEN_BYTES = 16;
+
+    private final String token;
+
+    Gate() {
+        byte[] secret = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(secret);
+        token = HexFormat.of().formatHex(secret);
+    }
+
+    /** The token is in the fragment, which a browser never sends. */
+    String address(int port) {
+        return origin(port) + "/#" + token;
+    }
+
+    /** Stops a page that has pointed its own DNS name at this machine, and any request that another page makes. */
+    void requireOwnOrigin(RoutingContext http) {
+        HttpServerRequest request = http.request();
+        int port = request.localAddress().port();
+        HostAndPort host = request.authority();
+        String origin = request.getHeader(HttpHeaders.ORIGIN);
+        boolean ownHost = host != null && host.host().equals(HOST) && host.port() == port;
+        if (ownHost && (origin == null || origin.equals(origin(port)))) {
+            http.next();
+        } else {
+            Answer.problem(403, "The desk answers only its own page, at " + origin(port))
+                    .send(http);
+        }
+    }
+
+    void requireToken(RoutingContext http) {
+        String shown = Objects.requireNonNullElse(http.request().getHeader(HttpHeaders.AUTHORIZATION), "");
+        if (MessageDigest.isEqual(bytes("Bearer " + token), bytes(shown))) {
+            http.next();
+        } else {
+            Answer.problem(401, "Open the whole address that 'gavel desk' printed. It is new at every start.")
+                    .send(http);
+        }
+    }
+
+    private static String origin(int port) {
+        return "http://" + HOST + ":" + port;
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,46 @@
+package gavel.node.web;
+
+import gavel.core.Peer;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.protocol.file.ClusterFile;
+import io.vertx.core.Vertx;
+import io.vertx.ext.web.Router;
+import java.util.Objects;
+
+/** The public board. A validator's first shard serves it, since that has results first, and the others point there. */
+public final class Board {
+    private final Page page = new Page(Board.class, "board");
+    private final Asset clusterFile;
+    private final Cluster cluster;
+    private final Peer self;
+
+    public Board(Cluster cluster, Peer self) {
+        this.clusterFile = new Asset("application/json", ClusterFile.FORMAT.encode(ClusterFile.of(cluster)));
+        this.cluster = cluster;
+        this.self = self;
+    }
+
+    /** Where a browser finds this validator's board. */
+    public static String address(Cluster cluster, int validator) {
+        Roster.Endpoint first = cluster.roster().member(validator).endpoints().getFirst();
+        String host = first.host().contains(":") ? "[" + first.host() + "]" : first.host();
+        return "https://" + host + ":" + first.apiPort() + "/";
+    }
+
+    /** Call it on each event loop. */
+    public void mount(Router router) {
+        if (self.shard() != 0) {
+            router.get("/").handler(http -> http.redirect(address(cluster, self.validator())));
+            return;
+        }
+        page.mount(router);
+        router.get("/board/cluster.json").handler(clusterFile::serve);
+        if (cluster.shards() > 1) {
+            new ShardRelay(
+                            Objects.requireNonNull(Vertx.currentContext()).owner(),
+                            cluster.roster().member(self.validator()))
+                    .mount(router);
+        }
+    }
+}

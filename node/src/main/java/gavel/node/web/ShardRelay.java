@@ -1,0 +1,69 @@
+package gavel.node.web;
+
+import gavel.protocol.Roster;
+import gavel.protocol.api.Urls;
+import gavel.protocol.file.PinnedTrust;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.TrustOptions;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+
+/**
+ * Passes the board's two questions on to this validator's other shards, so that the page talks to one host. It reaches
+ * no other address, and no other path.
+ */
+final class ShardRelay {
+    private static final String ROUTE =
+            "/board/shards/(?<shard>[0-9]{1,2})(?<path>" + Urls.STATUS + "|" + Urls.auction("[0-9a-f]{64}") + "/rows)";
+    private static final int TIMEOUT_MS = 3_000;
+    private static final int CONNECTIONS = 4;
+    private static final int MOST_WAITING = 1_000;
+
+    private final Roster.Member member;
+    private final HttpClient client;
+
+    ShardRelay(Vertx vertx, Roster.Member member) {
+        this.member = member;
+        this.client = vertx.createHttpClient(
+                new HttpClientOptions()
+                        .setSsl(true)
+                        .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(member)))
+                        .setVerifyHost(false),
+                new PoolOptions().setHttp1MaxSize(CONNECTIONS).setMaxWaitQueueSize(MOST_WAITING));
+    }
+
+    void mount(Router router) {
+        router.getWithRegex(ROUTE).handler(this::relay);
+    }
+
+    private void relay(RoutingContext http) {
+        int shard = Integer.parseInt(http.pathParam("shard"));
+        if (shard >= member.endpoints().size()) {
+            http.fail(404);
+            return;
+        }
+        Roster.Endpoint endpoint = member.endpoints().get(shard);
+        String query = http.request().query();
+        RequestOptions request = new RequestOptions()
+                .setMethod(HttpMethod.GET)
+                .setHost(endpoint.host())
+                .setPort(endpoint.apiPort())
+                .setURI(http.pathParam("path") + (query == null ? "" : "?" + query))
+                .putHeader(HttpHeaders.ACCEPT, Urls.WIRE_TYPE)
+                .setTimeout(TIMEOUT_MS);
+        client.request(request)
+                .compose(sent -> sent.send()
+                        .compose(reply -> reply.body()
+                                .onSuccess(body -> http.response()
+                                        .setStatusCode(reply.statusCode())
+                                        .putHeader(HttpHeaders.CONTENT_TYPE, Urls.WIRE_TYPE)
+                                        .end(body))))
+                .onFailure(_ -> http.response().setStatusCode(502).end());
+    }
+}

@@ -1,0 +1,106 @@
+/** Where the day stands: the countdown, the stage and the quorum. */
+import type { AuctionInfo, Cluster, Status } from "../client/index.ts";
+import { date, span, toMs } from "../ui/format.ts";
+import { useClockMs } from "../ui/hooks.ts";
+import { Pill } from "../ui/parts.tsx";
+import { silent, whatIsMissing } from "./explain.ts";
+import type { Pulse } from "./source.ts";
+
+const STEPS = ["Bidding", "Closing", "Opening", "Results"];
+
+interface Props {
+  cluster: Cluster;
+  pulse: Pulse;
+  auction: AuctionInfo;
+  hasResult: boolean;
+}
+
+function stageOf({ cluster, pulse, auction, hasResult }: Props, leftMs: number) {
+  if (auction.stage === "cancelled") {
+    return { step: -1, headline: "Cancelled", detail: `No bid opens, and every deposit is free. ${auction.reason}` };
+  }
+  if (auction.stage === "settled") {
+    return { step: 3, headline: "Settled", detail: "Winners are charged, and every other deposit is free." };
+  }
+  if (hasResult) {
+    return { step: 3, headline: "Results are in", detail: "Settlement follows in a moment." };
+  }
+  if (auction.stage === "open" && leftMs > 0) {
+    return { step: 0, headline: span(leftMs), detail: "until the close. Every bid and reserve is sealed." };
+  }
+  const detail = whatIsMissing(cluster, auction, pulse);
+  return { step: auction.stage === "open" ? 1 : 2, headline: "Still sealed", detail };
+}
+
+function Stage(props: Props) {
+  const { auction, pulse } = props;
+  const { step, headline, detail } = stageOf(props, toMs(auction.closeNs) - useClockMs(pulse.clockAheadMs));
+  return (
+    <section class="card" aria-label="Stage">
+      <div>
+        <p class="large" role={step === 0 ? "timer" : undefined}>
+          {headline}
+        </p>
+        <p class="muted" role="status">
+          {detail}
+        </p>
+      </div>
+      <ol class="steps">
+        {STEPS.map((name, at) => (
+          <li key={name} class={at <= step ? "reached" : ""} aria-current={at === step ? "step" : undefined}>
+            {name}
+          </li>
+        ))}
+      </ol>
+      <p class="muted">Close: {date(auction.closeNs)}</p>
+    </section>
+  );
+}
+
+export function Quorum({ cluster, pulse }: { cluster: Cluster; pulse: Pulse }) {
+  // Every shard needs a quorum of its own, so the weakest decides.
+  const { voting, shard } = pulse.shards.reduce<Status>(
+    (weakest, status) => (status && status.voting.length < weakest.voting.length ? status : weakest),
+    pulse.shards[0],
+  );
+  const spare = voting.length - cluster.quorum;
+  const missing = silent(cluster, voting);
+  const unseen = pulse.shards.flatMap((status, at) => (status ? [] : [at]));
+  return (
+    <section class="card" aria-label="Validators">
+      <div class="bar">
+        <h2>
+          {voting.length} of {cluster.members.length} validators reachable
+        </h2>
+        <Pill tone={spare > 0 ? "good" : spare === 0 ? "wait" : "bad"}>
+          {spare < 0 ? `${-spare} short of a quorum` : `Quorum, ${spare || "none"} to spare`}
+        </Pill>
+      </div>
+      <ul class="validators">
+        {cluster.members.map(({ name }, at) => {
+          const label = `${name}: ${missing.includes(name) ? "not heard" : "reachable"}`;
+          return (
+            <li key={name} class={voting.includes(at + 1) ? "good" : "bad"} title={label} aria-label={label}>
+              {at + 1}
+            </li>
+          );
+        })}
+      </ul>
+      <p class="muted">
+        Storing or opening a bid takes {cluster.quorum}.
+        {cluster.shards > 1 && ` This is shard ${shard}, the weakest of ${cluster.shards}.`}
+        {missing.length > 0 && ` Not heard: ${missing.join(", ")}.`}
+        {unseen.length > 0 && ` This validator has no word from shard ${unseen.join(", ")}.`}
+      </p>
+    </section>
+  );
+}
+
+export function Day(props: Props) {
+  return (
+    <div class="pair">
+      <Stage {...props} />
+      <Quorum {...props} />
+    </div>
+  );
+}

@@ -1,0 +1,92 @@
+/** The board's reasons, as sentences: why a lot ended as it did, and why lots are still sealed. */
+import type { AuctionInfo, Cluster, LotResult, RevealedRow, RowStatus } from "../client/index.ts";
+import { count, money, stamp } from "../ui/format.ts";
+import type { Pulse } from "./source.ts";
+
+type Valid = RevealedRow & { amount: bigint };
+
+const EXCLUSIONS: [RowStatus, string][] = [
+  ["over_deposit", "the amount was above the deposit"],
+  ["unfunded", "the account's funds did not cover the deposit"],
+  ["bad_signature", "no account that may bid signed it"],
+  ["unopenable", "the sealed amount was malformed"],
+  ["withdrawn", "withdrawn or replaced by the bidder"],
+];
+
+export const isValid = (row: RevealedRow): row is Valid => row.status === "won" || row.status === "lost";
+
+/** Valid bids, and then the rest, each by falling amount. Given rank order, equal amounts keep it. */
+export function bestFirst(rows: RevealedRow[]): RevealedRow[] {
+  return rows.toSorted(
+    (a, b) => Number(isValid(b)) - Number(isValid(a)) || Number((b.amount ?? -1n) - (a.amount ?? -1n)),
+  );
+}
+
+function tie(best: Valid, second: Valid, tied: number): string {
+  const order =
+    best.rank.stampNs === second.rank.stampNs
+      ? `Both it and ${second.account}'s have the stamp ${stamp(best.rank.stampNs)}, and it is first by shard, lane, batch and position`
+      : `It was acknowledged at ${stamp(best.rank.stampNs)}, and ${second.account}'s at ${stamp(second.rank.stampNs)}`;
+  return `It tied with ${count(tied, "other bid")}, and a tie goes to the earliest acknowledgment. ${order}.`;
+}
+
+function outcome(reserve: bigint | undefined, [best, ...rest]: Valid[]): string[] {
+  if (reserve === undefined) {
+    return ["The reserve could not be opened, so the lot cannot be sold."];
+  }
+  if (best === undefined) {
+    return ["There was no valid bid."];
+  }
+  const highest = `The highest valid bid was ${best.account}'s ${money(best.amount)}`;
+  if (best.amount < reserve) {
+    return [`${highest}, which is ${money(reserve - best.amount)} below the reserve.`];
+  }
+  const margin = best.amount === reserve ? "exactly" : `${money(best.amount - reserve)} above`;
+  const [second] = rest;
+  const tied = rest.filter((row) => row.amount === best.amount).length;
+  const won = `${highest}, which is ${margin} the reserve.`;
+  if (second === undefined) {
+    return [won, "It was the only valid bid."];
+  }
+  return [won, tied > 0 ? tie(best, second, tied) : `The next was ${second.account}'s ${money(second.amount)}.`];
+}
+
+/** `rows` is the lot's revealed set, in rank order. */
+export function whyItEnded({ reserve, winner }: LotResult, rows: RevealedRow[]): string[] {
+  const toBeat = winner?.amount ?? reserve;
+  const exclusions = EXCLUSIONS.flatMap(([status, why]) => {
+    const out = rows.filter((row) => row.status === status);
+    const higher = out.filter(({ amount }) => amount !== undefined && toBeat !== undefined && amount > toBeat).length;
+    const remark =
+      higher > 0 ? ` Among them, ${count(higher, "bid")} exceeded the ${winner ? "price" : "reserve"}.` : "";
+    return out.length > 0 ? [`${count(out.length, "bid")} did not count: ${why}.${remark}`] : [];
+  });
+  return [...outcome(reserve, bestFirst(rows).filter(isValid)), ...exclusions];
+}
+
+/** The names of the validators that are not among `voting`. */
+export function silent(cluster: Cluster, voting: number[]): string[] {
+  return cluster.members.filter((_, at) => !voting.includes(at + 1)).map((member) => member.name);
+}
+
+/** What an auction that is past its close, and has no result, is waiting for. */
+export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, { shards, auctions = [] }: Pulse): string {
+  const short = shards.find((status) => status !== undefined && status.voting.length < cluster.quorum);
+  if (short) {
+    const where = cluster.shards > 1 ? ` in shard ${short.shard}` : "";
+    return (
+      `Opening takes ${cluster.quorum} validators, and this one hears ${short.voting.length}${where}. ` +
+      `It needs ${cluster.quorum - short.voting.length} more of: ${silent(cluster, short.voting).join(", ")}. ` +
+      "Until then no bid can be read, and deposits stay held."
+    );
+  }
+  if (auction.stage === "open") {
+    const ahead = auctions.find(({ stage }) => stage === "closed" || stage === "unlocked");
+    return ahead
+      ? `Auctions open one at a time, and ${ahead.name} is still being opened.`
+      : `${cluster.quorum} validators have yet to record the close, which fixes the set of bids.`;
+  }
+  return auction.stage === "closed"
+    ? `The close is recorded. ${cluster.quorum} validators' shares of every bid are being gathered.`
+    : "The bids are unlocked, and the result is being tallied and signed.";
+}

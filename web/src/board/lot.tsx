@@ -1,0 +1,90 @@
+import { useMemo } from "preact/hooks";
+import type { LotResult, ProvedLot, RevealedRow } from "../client/index.ts";
+import { count, money, stamp } from "../ui/format.ts";
+import { Notice, Pill, ROW_STATUS, StatusPill } from "../ui/parts.tsx";
+import { type Column, Table } from "../ui/table.tsx";
+import type { AuctionProps } from "./auction.tsx";
+import { Day } from "./day.tsx";
+import { bestFirst, whyItEnded } from "./explain.ts";
+import { auctionLink } from "./links.ts";
+import { Plot } from "./plot.tsx";
+import { mayHaveResult, Trouble, useProved, WAIT_MS } from "./proved.tsx";
+import type { Source } from "./source.ts";
+
+const SLOT_DIGITS = 12;
+
+const COLUMNS: Column<RevealedRow>[] = [
+  { heading: "Account", cell: (row) => row.account || "–" },
+  { heading: "Amount", numeric: true, cell: (row) => (row.amount === undefined ? "–" : money(row.amount)) },
+  { heading: "Deposit", numeric: true, minor: true, cell: (row) => money(row.deposit) },
+  { heading: "Outcome", cell: (row) => <StatusPill of={ROW_STATUS[row.status]} /> },
+  { heading: "Acknowledged", minor: true, cell: (row) => stamp(row.rank.stampNs) },
+  { heading: "Slot", minor: true, cell: (row) => <code title={row.slot}>{row.slot.slice(0, SLOT_DIGITS)}</code> },
+];
+
+function Revealed({ result, rows }: { result: LotResult; rows: RevealedRow[] }) {
+  return (
+    <>
+      <Plot rows={rows} reserve={result.reserve} />
+      <Table
+        title="Revealed set"
+        rows={bestFirst(rows)}
+        columns={COLUMNS}
+        search={{
+          label: "Search accounts and slots",
+          text: (row) => `${row.account} ${row.slot} ${ROW_STATUS[row.status][0]}`,
+        }}
+        empty="Nobody bid on this lot."
+      />
+    </>
+  );
+}
+
+function Outcome({ source: { cluster, validator }, lot }: { source: Source; lot: ProvedLot }) {
+  const { result } = lot;
+  const { value: rows, error } = useProved(`${lot.summary.auction} ${result.lot}`, true, () => validator.rows(lot));
+  // The page renders at every pulse, and thousands of dots need not.
+  const revealed = useMemo(() => rows && <Revealed result={result} rows={rows} />, [result, rows]);
+  return (
+    <>
+      <section class="card" aria-label="Outcome">
+        <div class="bar">
+          <p class="large">
+            {result.winner ? `Sold to ${result.winner.account} for ${money(result.winner.amount)}` : "Unsold"}
+          </p>
+          <Pill tone="good">Verified: {count(cluster.quorum, "signature")}</Pill>
+        </div>
+        <ul class="reasons">
+          {result.reserve !== undefined && <li>The reserve was {money(result.reserve)}.</li>}
+          {(rows ? whyItEnded(result, rows) : []).map((reason) => (
+            <li key={reason}>{reason}</li>
+          ))}
+        </ul>
+      </section>
+      <Trouble error={error} />
+      {revealed}
+    </>
+  );
+}
+
+export function LotPage({ source, pulse, auction, lot }: AuctionProps & { lot: number }) {
+  const { cluster, validator } = source;
+  const exists = lot < auction.lots;
+  const proved = useProved(`${auction.id} ${lot}`, exists && mayHaveResult(auction), () =>
+    validator.lot(auction.id, lot, WAIT_MS),
+  );
+  const sealed = auction.stage !== "settled" && !proved.value;
+  const listing = useProved(auction.id, sealed, () => validator.listing(auction.id));
+  return (
+    <>
+      <div>
+        <a href={auctionLink(auction.id)}>← Auction {auction.name}</a>
+      </div>
+      <h1>Lot {proved.value?.result.lot ?? listing.value?.lots[lot]?.name}</h1>
+      {!exists && <Notice tone="wait">This auction has no such lot.</Notice>}
+      <Trouble error={proved.error ?? listing.error} />
+      {proved.value && <Outcome source={source} lot={proved.value} />}
+      {sealed && <Day cluster={cluster} pulse={pulse} auction={auction} hasResult={false} />}
+    </>
+  );
+}

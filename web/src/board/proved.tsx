@@ -1,0 +1,30 @@
+import { type AuctionInfo, Invalid } from "../client/index.ts";
+import { message } from "../ui/format.ts";
+import { type Polled, usePoll } from "../ui/hooks.ts";
+import { Notice } from "../ui/parts.tsx";
+
+const PAUSE_MS = 1_000;
+export const WAIT_MS = 10_000;
+
+/** Asks for something that never changes, until it has come and has verified. */
+export function useProved<T>(key: string, wanted: boolean, ask: () => Promise<T | undefined>): Polled<T> {
+  return usePoll(
+    `${key} ${wanted}`,
+    async () => (wanted ? ask() : undefined),
+    PAUSE_MS,
+    () => true,
+  );
+}
+
+export const mayHaveResult = (auction: AuctionInfo) => auction.stage !== "cancelled";
+
+export function Trouble({ error }: { error: unknown }) {
+  if (error instanceof Invalid) {
+    return (
+      <Notice tone="bad">
+        This validator's answer does not verify, and is not shown: {error.message}. Use another validator's board.
+      </Notice>
+    );
+  }
+  return error ? <Notice tone="wait">This validator is not answering ({message(error)}). Trying again.</Notice> : null;
+}

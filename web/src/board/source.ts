@@ -1,0 +1,56 @@
+/** The validator that served the page, which is the only one that the board asks. */
+import {
+  type AuctionInfo,
+  Cluster,
+  type Status,
+  TIMEOUT_MS,
+  type Transport,
+  Validator,
+  WIRE_TYPE,
+} from "../client/index.ts";
+import { toMs } from "../ui/format.ts";
+
+export interface Source {
+  cluster: Cluster;
+  validator: Validator;
+}
+
+/** The validator's word on the present. */
+export interface Pulse {
+  /** One for each shard, and nothing where its process does not answer. */
+  shards: [Status, ...(Status | undefined)[]];
+  /** Nothing while the validator is catching up. */
+  auctions: AuctionInfo[] | undefined;
+  clockAheadMs: number;
+}
+
+const sameOrigin: Transport = async (shard, path) => {
+  const reply = await fetch(shard === 0 ? path : `/board/shards/${shard}${path}`, {
+    headers: { accept: WIRE_TYPE },
+    cache: "no-store",
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  return { status: reply.status, body: new Uint8Array(await reply.arrayBuffer()) };
+};
+
+export async function openSource(): Promise<Source> {
+  const cluster = new Cluster(await (await fetch("/board/cluster.json")).text());
+  return { cluster, validator: new Validator(cluster, sameOrigin) };
+}
+
+/** Returns what takes a pulse. It asks for the auctions only when the log has grown. */
+export function pulseOf({ cluster, validator }: Source): () => Promise<Pulse> {
+  let known: { logHeight: bigint; auctions: AuctionInfo[] } | undefined;
+  return async () => {
+    const others = Array.from({ length: cluster.shards - 1 }, (_, at) =>
+      validator.status(at + 1).catch(() => undefined),
+    );
+    const first = await validator.status(0);
+    const clockAheadMs = toMs(first.clockNs) - Date.now();
+    if (known?.logHeight !== first.logHeight) {
+      const auctions = await validator.auctions().catch(() => undefined);
+      known = auctions ? { logHeight: first.logHeight, auctions } : known;
+    }
+    return { shards: [first, ...(await Promise.all(others))], auctions: known?.auctions, clockAheadMs };
+  };
+}

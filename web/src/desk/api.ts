@@ -1,0 +1,98 @@
+/** The desk's process, which holds the key and does all the sealing and verifying. Money is decimal text. */
+import type { AuctionInfo, Hex, Reason, RowStatus } from "../client/index.ts";
+
+export interface Auction {
+  id: Hex;
+  name: string;
+  closeNs: string;
+  stage: AuctionInfo["stage"];
+  reason?: string;
+}
+
+export interface Overview {
+  account: string;
+  suspended: boolean;
+  free: string;
+  held: string;
+  charged: string;
+  clockNs: string;
+  auctions: Auction[];
+  board: string;
+}
+
+export interface Wish {
+  lot: string;
+  amount: string;
+  deposit?: string;
+  reference: string;
+}
+
+export interface Preview {
+  bids: { wish: Wish; deposit: string; repeat: boolean }[];
+  ignored: string[];
+}
+
+export interface OwnBid {
+  slot: Hex;
+  lot: string;
+  amount: string;
+  deposit: string;
+  reference: string;
+  state: "unconfirmed" | "refused" | "acknowledged" | "replaced" | "withdrawn" | "revealed" | "excluded";
+  rank?: { stampNs: string };
+  refusal?: Reason;
+  status?: RowStatus;
+}
+
+export interface Sending {
+  done: number;
+  total: number;
+}
+
+export const cents = (money: string) => BigInt(money.replace(".", ""));
+
+/** The token comes in the address's fragment, which no request carries, and leaves the address bar at once. */
+function token(): string {
+  if (location.hash) {
+    sessionStorage.setItem("token", location.hash.slice(1));
+    history.replaceState(null, "", "/");
+  }
+  return sessionStorage.getItem("token") ?? "";
+}
+
+async function call<T>(path: string, body?: object): Promise<T> {
+  const reply = await fetch(`/api/${path}`, {
+    method: body ? "POST" : "GET",
+    headers: { authorization: `Bearer ${token()}` },
+    body: body instanceof Blob ? body : JSON.stringify(body),
+  }).catch((cause) => {
+    throw new Error("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
+      cause,
+    });
+  });
+  const answer = await reply.json();
+  if (!reply.ok) {
+    throw new Error(answer.detail);
+  }
+  return answer;
+}
+
+export const overview = () => call<Overview>("overview");
+export const sending = () => call<Sending>("sending");
+
+export function auctionApi(auction: Hex) {
+  const at = (action: string, force = false) => `auctions/${auction}/${action}?force=${force}`;
+  return {
+    lots: () => call<string[]>(at("lots")),
+    bids: () => call<OwnBid[]>(at("bids")),
+    previewTyped: (typed: object, force: boolean) => call<Preview>(at("preview", force), typed),
+    previewFile: (file: File, force: boolean) =>
+      call<Preview>(`${at("preview-file", force)}&name=${encodeURIComponent(file.name)}`, file),
+    place: (wishes: Wish[], force: boolean) =>
+      call<{ bids: OwnBid[]; repeats: number }>(at("place", force), { wishes }),
+    replace: (slot: Hex, typed: object, force: boolean) => call<OwnBid>(at("replace", force), { ...typed, slot }),
+    withdraw: (slot: Hex) => call<OwnBid>(at("withdraw"), { slot }),
+  };
+}
+
+export type AuctionApi = ReturnType<typeof auctionApi>;

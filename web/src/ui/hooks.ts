@@ -1,0 +1,57 @@
+import { useEffect, useState } from "preact/hooks";
+
+export interface Polled<T> {
+  /** The latest answer. It stays while later tries fail. */
+  value?: T;
+  error?: unknown;
+}
+
+/**
+ * Asks again and again, and starts afresh when `key` changes. The key must cover all that `ask` depends on.
+ *
+ * @param isFinal ends the asking
+ * @param nudge when it changes, asks at once, and keeps the latest answer meanwhile
+ */
+export function usePoll<T>(
+  key: string,
+  ask: () => Promise<T | undefined>,
+  pauseMs: number,
+  isFinal: (value: T) => boolean = () => false,
+  nudge = 0,
+): Polled<T> {
+  const [state, setState] = useState<Polled<T> & { key?: string }>({});
+  useEffect(() => {
+    let stopped = false;
+    let value: T | undefined;
+    const loop = async () => {
+      while (!stopped && (value === undefined || !isFinal(value))) {
+        let error: unknown;
+        try {
+          value = (await ask()) ?? value;
+        } catch (thrown) {
+          error = thrown;
+        }
+        if (!stopped) {
+          setState((before) => ({ key, value: value ?? (before.key === key ? before.value : undefined), error }));
+        }
+        // Pages that were opened together must not stay in step.
+        await new Promise((resume) => setTimeout(resume, pauseMs * (0.75 + Math.random() / 2)));
+      }
+    };
+    void loop();
+    return () => {
+      stopped = true;
+    };
+  }, [key, nudge]);
+  return state.key === key ? state : {};
+}
+
+/** The time by a clock that is `aheadMs` ahead of this machine's. It renders again four times a second. */
+export function useClockMs(aheadMs: number): number {
+  const [, setTick] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setTick(Date.now()), 250);
+    return () => clearInterval(timer);
+  }, []);
+  return Date.now() + aheadMs;
+}

@@ -1,0 +1,98 @@
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { number } from "./format.ts";
+
+/** Laying out every row is most of what a long table costs. */
+const PAGE_ROWS = 50;
+const FEWEST_TO_SEARCH = 10;
+
+export interface Column<T> {
+  heading: string;
+  cell(row: T): ComponentChildren;
+  numeric?: boolean;
+  /** Left out on a narrow screen. */
+  minor?: boolean;
+}
+
+interface Props<T> {
+  title: string;
+  rows: T[];
+  columns: Column<T>[];
+  search: { label: string; text(row: T): string };
+  empty?: string;
+}
+
+const classOf = <T,>({ numeric, minor }: Column<T>) => `${numeric ? "numeric" : ""} ${minor ? "minor" : ""}`;
+
+/** A table that searches all of its rows, and shows a page of them. */
+export function Table<T>({ title, rows, columns, search, empty = "There are none." }: Props<T>) {
+  const [query, setQuery] = useState("");
+  const [wantedPage, setPage] = useState(0);
+  const words = query.toLowerCase().split(/\s+/).filter(Boolean);
+  const found = rows.filter((row) => words.every((word) => search.text(row).toLowerCase().includes(word)));
+  const lastPage = Math.max(0, Math.ceil(found.length / PAGE_ROWS) - 1);
+  const page = Math.min(wantedPage, lastPage);
+  const shown = found.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS);
+  return (
+    <section class="card">
+      <div class="bar">
+        <h2>{title}</h2>
+        {(rows.length >= FEWEST_TO_SEARCH || query) && (
+          <input
+            type="search"
+            aria-label={search.label}
+            placeholder={search.label}
+            value={query}
+            onInput={(event) => {
+              setQuery(event.currentTarget.value);
+              setPage(0);
+            }}
+          />
+        )}
+      </div>
+      {shown.length === 0 ? (
+        <p class="muted">{rows.length === 0 ? empty : "Nothing matches."}</p>
+      ) : (
+        <div class="scroll">
+          <table aria-label={title}>
+            <thead>
+              <tr>
+                {columns.map((column) => (
+                  <th key={column.heading} scope="col" class={classOf(column)}>
+                    {column.heading}
+                  </th>
+                ))}
+              </tr>
+            </thead>
+            <tbody>
+              {shown.map((row, at) => (
+                <tr key={at}>
+                  {columns.map((column) => (
+                    <td key={column.heading} class={classOf(column)}>
+                      {column.cell(row)}
+                    </td>
+                  ))}
+                </tr>
+              ))}
+            </tbody>
+          </table>
+        </div>
+      )}
+      {lastPage > 0 && (
+        <nav class="bar pages" aria-label={`Pages of ${title}`}>
+          <span class="muted" role="status">
+            {number(page * PAGE_ROWS + 1)}–{number(page * PAGE_ROWS + shown.length)} of {number(found.length)}
+          </span>
+          <span class="buttons">
+            <button type="button" disabled={page === 0} onClick={() => setPage(page - 1)}>
+              Previous
+            </button>
+            <button type="button" disabled={page === lastPage} onClick={() => setPage(page + 1)}>
+              Next
+            </button>
+          </span>
+        </nav>
+      )}
+    </section>
+  );
+}

@@ -1,0 +1,183 @@
+/** The desk, the board and the client, against four validators in two shards. */
+import assert from "node:assert/strict";
+import { request } from "node:http";
+import { after, afterEach, before, test } from "node:test";
+import type { Page } from "playwright-core";
+import { type Hex, Validator } from "../src/client/index.ts";
+import { pinned } from "../src/client/pinned.ts";
+import { Market } from "./market.ts";
+
+const PHONE = { viewport: { width: 360, height: 740 } };
+const RIVALS = ["solar", "wind", "tidal"];
+const LOTS = ["north,1000,5000,,", "coast,1000,5000,100,4000", "valley,3000,5000,,"];
+
+const market = new Market();
+let deskAddress: string;
+let desk: Page;
+let today: Hex;
+
+const see = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
+const row = (page: Page, ...texts: string[]) =>
+  texts.reduce((rows, hasText) => rows.filter({ hasText }), page.getByRole("row"));
+const press = (name: string | RegExp) => desk.getByRole("button", { name, exact: true }).click();
+const fitsWidth = (page: Page) => page.evaluate(() => document.documentElement.scrollWidth <= innerWidth);
+
+async function upload(...lines: string[]) {
+  await desk.getByLabel("Drop a CSV").setInputFiles(market.file("bids.csv", lines));
+}
+
+async function rivalBids(account: string, lot: number, amountCents: bigint) {
+  const entry = market.sealer(today, account).bid({ lot, amountCents, depositCents: 500_000n });
+  assert.equal((await market.client.place(entry)).type, "acknowledged");
+  return entry;
+}
+
+before(async () => {
+  await market.gavel("cluster", "up", "--validators", "4", "--shards", "2");
+  await market.enrol(["hydro", ...RIVALS], "100000");
+  await market.list("tomorrow", "+24h", LOTS);
+  deskAddress = await market.desk("hydro");
+  desk = await market.open(deskAddress);
+});
+
+afterEach(() => assert.deepEqual(market.faults.splice(0), []));
+after(() => market.close());
+
+test("the desk refuses a spreadsheet with a mistake, and says where it is", async () => {
+  await upload("lot;amount", "north;1.200,50", "south;900");
+  await see(desk, "row 3, column lot: tomorrow has no lot south");
+  await see(desk, "You have no bids in this auction.");
+});
+
+test("the desk previews a spreadsheet, sends it once, and shows its text as text", async () => {
+  const markup = "<img src=x onerror=alert(1)>";
+  for (const outcome of ["verified receipt: 2 of 2 bids", "not placed twice: 2"]) {
+    await upload("Lot;Amount;Reference", `north;1.200,50;${markup}`, "coast;1100;");
+    await press("Seal and send 2 bids");
+    await see(desk, outcome);
+  }
+  await row(desk, "1,200.50", markup, "Sealed").waitFor();
+  assert.equal(await row(desk, "Sealed").count(), 2);
+  assert.equal(await desk.locator("img").count(), 0);
+  await see(desk, "90,000.00");
+});
+
+test("the desk replaces and withdraws, and asks before a price outside the range", async () => {
+  await press(/Change the bid .* on coast/);
+  await desk.getByLabel("New amount").fill("4500");
+  await press("Replace");
+  await press("I mean it");
+  await row(desk, "1,100.00", "Replaced").waitFor();
+  await row(desk, "4,500.00", "Sealed").waitFor();
+  await press(/Change the bid .* on north/);
+  await press("Withdraw");
+  await row(desk, "1,200.50", "Withdrawn").waitFor();
+  await see(desk, "95,000.00");
+});
+
+test("the desk answers only its own page, with its token", async () => {
+  const { origin, hash, port } = new URL(deskAddress);
+  const authorization = `Bearer ${hash.slice(1)}`;
+  const status = (headers: Record<string, string>) =>
+    new Promise((resolve, reject) =>
+      request(`${origin}/api/overview`, { headers }, (reply) => resolve(reply.resume().statusCode))
+        .on("error", reject)
+        .end(),
+    );
+  assert.equal(await status({ authorization, origin }), 200);
+  assert.equal(await status({}), 401);
+  assert.equal(await status({ authorization: `Bearer ${"0".repeat(32)}` }), 401);
+  assert.equal(await status({ authorization, origin: "https://other.example" }), 403);
+  assert.equal(await status({ authorization, origin: "null" }), 403);
+  assert.equal(await status({ authorization, host: `other.example:${port}` }), 403);
+  assert.equal(desk.url(), `${origin}/`);
+  await see(await market.open(origin), "Open the whole address");
+});
+
+test("a bid typed at the desk is sealed, and wins on the board", async () => {
+  today = await market.list("today", "+25s", LOTS);
+  await desk.getByRole("combobox", { name: "Auction" }).selectOption(today);
+  await see(desk, "You have no bids in this auction.");
+  await desk.getByLabel("Lot", { exact: true }).fill("north");
+  await desk.keyboard.press("Tab");
+  await desk.keyboard.type("1840,50\n");
+  await see(desk, "Check before you send");
+  await desk.locator("[aria-label=Confirm]:focus").waitFor();
+  await desk.keyboard.press("Tab");
+  await desk.keyboard.press("Enter");
+  await row(desk, "north", "1,840.50", "Sealed").waitFor();
+  await Promise.all([rivalBids("solar", 0, 184_050n), rivalBids("wind", 0, 600_000n), rivalBids("tidal", 2, 250_000n)]);
+
+  // A process of the second shard sends the browser on to the first.
+  const board = await market.open(market.board(2, 1));
+  await row(board, "north", "Sealed").waitFor();
+  assert.doesNotMatch(await board.locator("body").innerText(), /hydro|1,840/);
+  await row(board, "north", "hydro", "1,840.50").waitFor();
+  await row(board, "valley", "Unsold").waitFor();
+  await board.getByRole("link", { name: "north" }).press("Enter");
+  await see(board, "Sold to hydro for 1,840.50");
+  await see(board, "a tie goes to the earliest acknowledgment");
+  await see(board, "1 bid did not count: the amount was above the deposit");
+  assert.equal(await board.locator("circle").count(), 3);
+  await see(desk, "You won 1 lot and were charged 1,840.50");
+});
+
+test("pages fit a phone", async () => {
+  const pages = { "": "Bidding", [`#/auctions/${today}`]: "Unsold", [`#/auctions/${today}/lots/0`]: "Revealed set" };
+  for (const [link, text] of Object.entries(pages)) {
+    const board = await market.open(market.board() + link, PHONE);
+    await see(board, text);
+    assert.ok(await fitsWidth(board), link);
+    await board.close();
+  }
+  await desk.setViewportSize(PHONE.viewport);
+  assert.ok(await fitsWidth(desk));
+});
+
+test("the board shows nothing of a result that was tampered with", async () => {
+  const board = await market.open(`${market.board()}#/auctions`);
+  await board.route("**/result?*", async (route) => {
+    const response = await route.fetch();
+    const body = await response.body();
+    body.write("solar", body.indexOf("hydro"));
+    await route.fulfill({ response, body });
+  });
+  await board.getByRole("link", { name: "today" }).click();
+  await see(board, "does not verify");
+  assert.equal(await board.getByText("solar").count(), 0);
+  await board.close();
+});
+
+test("the client refuses a validator with another's TLS key", async () => {
+  const [first, second] = market.cluster.members;
+  assert.ok(first && second);
+  const impostor = new Validator(market.cluster, pinned({ ...first, endpoints: second.endpoints }));
+  await assert.rejects(impostor.status(0), /is not validator-1/);
+});
+
+test("the client's bid stays sealed without a quorum, and wins when it returns", async (t) => {
+  const signal = await market.freezer([3, 4]);
+  t.after(() => signal("SIGCONT"));
+  today = await market.list("stalled", "+12s", LOTS);
+  const [best, , withdrawn] = await Promise.all([
+    rivalBids("wind", 1, 230_000n),
+    rivalBids("solar", 1, 229_999n),
+    rivalBids("tidal", 1, 300_000n),
+  ]);
+  assert.equal(
+    (await market.client.place(market.sealer(today, "tidal").withdrawal(1, withdrawn.slot))).type,
+    "acknowledged",
+  );
+  signal("SIGSTOP");
+  const board = await market.open(`${market.board()}#/auctions/${today}/lots/1`);
+  await see(board, "It needs 1 more of: validator-3, validator-4.");
+  signal("SIGCONT");
+
+  const { winner } = (await market.client.result(today))[1] ?? {};
+  assert.deepEqual([winner?.slot, winner?.account, winner?.amount], [best.slot, "wind", 230_000n]);
+  const rows = await market.client.rows(today, 1);
+  assert.deepEqual(rows.map(({ status }) => status).sort(), ["applied", "lost", "withdrawn", "won"]);
+  await see(board, "Sold to wind for 2,300.00");
+  const late = market.sealer(today, "wind").bid({ lot: 1, amountCents: 1n, depositCents: 2n });
+  assert.deepEqual(await market.client.place(late), { type: "refused", reason: "closed" });
+});

@@ -1,0 +1,135 @@
+/** A real cluster in a temporary folder, driven through the gavel command, and a real browser. */
+import assert from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
+import { Client, Cluster, type Hex, readSeed, Sealer } from "../src/client/index.ts";
+import { pinned } from "../src/client/pinned.ts";
+
+const GAVEL = resolve(import.meta.dirname, "../../gavel");
+const BROWSERS = [
+  process.env.CHROMIUM,
+  "/usr/bin/chromium",
+  "/usr/bin/google-chrome",
+  "/Applications/Google Chrome.app/Contents/MacOS/Google Chrome",
+];
+const PATIENCE_MS = 90_000;
+
+export class Market {
+  readonly dir = mkdtempSync(join(tmpdir(), "gavel-web-"));
+  /** Script errors, breaches of the content policy, and requests to another host, from every page. */
+  readonly faults: string[] = [];
+  private readonly env = {
+    ...process.env,
+    GAVEL_CLUSTER: join(this.dir, "gavel-cluster/validator-1/cluster.json"),
+    GAVEL_EXCHANGE_KEY: join(this.dir, "gavel-cluster/exchange.key"),
+  };
+  private readonly desks: ChildProcess[] = [];
+  private browser: Promise<Browser> | undefined;
+
+  async gavel(...args: string[]): Promise<string> {
+    return (await promisify(execFile)(GAVEL, args, { cwd: this.dir, env: this.env, maxBuffer: 64 << 20 })).stdout;
+  }
+
+  file(name: string, lines: string[]): string {
+    writeFileSync(join(this.dir, name), lines.join("\n"));
+    return join(this.dir, name);
+  }
+
+  get cluster(): Cluster {
+    return new Cluster(readFileSync(this.env.GAVEL_CLUSTER, "utf8"));
+  }
+
+  get client(): Client {
+    return new Client(this.cluster, pinned);
+  }
+
+  sealer(auction: Hex, account: string): Sealer {
+    return new Sealer(
+      this.cluster,
+      auction,
+      account,
+      readSeed(readFileSync(join(this.dir, account, "key-1.json"), "utf8")),
+    );
+  }
+
+  board(validator = 1, shard = 0): string {
+    const endpoint = this.cluster.members[validator - 1]?.endpoints[shard];
+    return `https://${endpoint?.host}:${endpoint?.apiPort}/`;
+  }
+
+  async enrol(accounts: string[], funds: string): Promise<void> {
+    const made = await Promise.all(accounts.map((name) => this.gavel("account", "create", name, "--json")));
+    const keys = made.map((json) => JSON.parse(json)).map(({ account, key }) => `${account},${key}`);
+    await this.gavel("exchange", "enrol", this.file("accounts.csv", ["account,key", ...keys]));
+    const credits = accounts.map((name) => `${name},${funds}`);
+    await this.gavel("exchange", "credit", this.file("credits.csv", ["account,amount", ...credits]));
+  }
+
+  /** Each lot is "name,reserve,deposit,lowest,highest". */
+  async list(name: string, close: string, lots: string[]): Promise<Hex> {
+    const file = this.file(`${name}.csv`, ["lot,reserve,deposit,lowest,highest", ...lots]);
+    await this.gavel("exchange", "list", file, "--name", name, "--close", close);
+    return (await this.client.auction(name)).id;
+  }
+
+  /** Starts the account's desk, and returns the address that it prints. */
+  async desk(account: string): Promise<string> {
+    const desk = spawn(GAVEL, ["desk", "--account", account], {
+      cwd: this.dir,
+      env: this.env,
+      stdio: ["ignore", "pipe", 2],
+    });
+    this.desks.push(desk);
+    assert.ok(desk.stdout);
+    for await (const line of createInterface(desk.stdout)) {
+      return line.slice(line.indexOf("http://"));
+    }
+    throw new Error("the desk stopped");
+  }
+
+  /** Returns what freezes and wakes these validators' processes. */
+  async freezer(validators: number[]): Promise<(signal: "SIGSTOP" | "SIGCONT") => void> {
+    const all: { validator: number; pid: number }[] = JSON.parse(
+      await this.gavel("cluster", "status", "--json"),
+    ).processes;
+    const pids = all.filter(({ validator, pid }) => validators.includes(validator) && pid > 0).map(({ pid }) => pid);
+    return (signal) => {
+      for (const pid of pids) {
+        process.kill(pid, signal);
+      }
+    };
+  }
+
+  async open(address: string, options: BrowserContextOptions = {}): Promise<Page> {
+    const executablePath = BROWSERS.find((path) => path !== undefined && existsSync(path));
+    assert.ok(executablePath, "these tests need Chromium: install it, or name it in CHROMIUM");
+    this.browser ??= chromium.launch({ executablePath });
+    const page = await (await this.browser).newPage({ ignoreHTTPSErrors: true, ...options });
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => this.faults.push(String(error)));
+    page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && this.faults.push(line.text()));
+    page.on("request", (request) => {
+      if (!request.isNavigationRequest() && new URL(request.url()).origin !== new URL(request.frame().url()).origin) {
+        this.faults.push(request.url());
+      }
+    });
+    await page.goto(address);
+    return page;
+  }
+
+  async close(): Promise<void> {
+    await (await this.browser)?.close();
+    for (const desk of this.desks) {
+      desk.kill();
+    }
+    if (existsSync(this.env.GAVEL_CLUSTER)) {
+      await this.gavel("cluster", "down");
+    }
+    rmSync(this.dir, { recursive: true });
+  }
+}
