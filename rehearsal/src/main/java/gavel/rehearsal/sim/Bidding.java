@@ -54,6 +54,10 @@ final class Bidding {
             List<Machine> favourites = dice.some(doors, dice.between(1, 7));
             List<Bid> bids = dice.some(
                     sale.bids().stream().filter(bid -> bid.shard() == ofShard).toList(), Integer.MAX_VALUE);
+            if (!bids.isEmpty()) {
+                // So early that voters may lose their disks, and be offered its rival, before the close.
+                agenda.at(sale.closesAtNs() - 2600 * MS, () -> smuggle(bids.subList(0, 1), doors));
+            }
             int widest = dice.pick(List.of(3, 8, 8, 40));
             for (int from = 0; from < bids.size(); ) {
                 List<Bid> burst = bids.subList(from, Math.min(bids.size(), from + dice.between(1, widest)));
@@ -80,13 +84,18 @@ final class Bidding {
             submit(burst, dice.pick(doors));
         }
         if (dice.chance(0.3)) {
-            doors.stream()
-                    .filter(machine -> fleet.liar(machine).isPresent())
-                    .findFirst()
-                    .ifPresent(machine -> machine.call(
-                            _ -> fleet.liar(machine).ifPresent(liar -> liar.smuggle(sale.id(), entries(burst)))));
+            smuggle(burst, doors);
         }
         retry(burst, doors, dice.between(0, 3));
+    }
+
+    /** A liar takes what an honest validator would refuse. */
+    private void smuggle(List<Bid> bids, List<Machine> doors) {
+        doors.stream()
+                .filter(machine -> fleet.liar(machine).isPresent())
+                .findFirst()
+                .ifPresent(machine -> machine.call(
+                        _ -> fleet.liar(machine).ifPresent(liar -> liar.smuggle(sale.id(), entries(bids)))));
     }
 
     private void retry(List<Bid> burst, List<Machine> doors, int times) {

@@ -99,7 +99,7 @@ final class Nemesis implements Network.Tap {
         }
         if (kinds.contains(Kind.REPLACE_ALL_DISKS) && dice.chance(0.5)) {
             agenda.at(
-                    closeNs - dice.spanNs(400, 2000),
+                    closeNs - dice.spanNs(800, 2800),
                     () -> faults.strike(Kind.REPLACE_ALL_DISKS, dice.pick(fleet.all())));
         }
         if (dice.chance(0.3)) {

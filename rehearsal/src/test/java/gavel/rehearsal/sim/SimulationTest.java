@@ -31,7 +31,9 @@ class SimulationTest {
             List<String> trace = new ArrayList<>();
 
             assertThat(Simulation.run(seed, Detail.MESSAGES, trace::add)).isEqualTo(Simulation.run(seed));
-            assertThat(trace).anyMatch(line -> line.contains("FAULT")).anyMatch(line -> line.contains(" -> all "));
+            assertThat(trace)
+                    .anyMatch(line -> line.contains("FAULT"))
+                    .anyMatch(line -> line.contains(" Propose[batch="));
         }
     }
 }

@@ -96,7 +96,9 @@ public final class Network {
         Message message = Wire.decode(Message.class, bytes);
         fingerprint = 31 * fingerprint + agenda.nowNs() + Arrays.hashCode(bytes);
         if (!(message instanceof Message.Heartbeat)) {
-            agenda.tell(Detail.MESSAGES, () -> from + " -> " + (to.size() > 3 ? "all" : to) + " " + brief(message));
+            agenda.tell(
+                    Detail.MESSAGES,
+                    () -> from + " -> " + (to.size() > 3 ? to.size() + " peers" : to) + " " + brief(message));
         }
         taps.forEach(tap -> tap.sent(from, to, message, bytes));
         for (Peer peer : to) {

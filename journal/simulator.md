@@ -1,0 +1,72 @@
+# The simulator
+
+## The problem
+
+The promises are about rare orderings: a receipt a moment before a power cut, a disk replaced while a vote is in flight.
+A rehearsal on real processes takes half a minute, shows one ordering, and cannot be repeated. We wanted 100,000 days, each
+replayable, within about 100 core-hours.
+
+## Choices
+
+**Real cryptography, no shortcuts.** We expected to need a cache of signature verdicts, or a toy group. We measured first.
+With libsodium and plain shares, 200 days took 2.0 core-seconds each. With the vector kernel and blinded shares, and longer
+days, 3,000 took 263 s on 10 threads, or about 0.9 (a shared, busy machine, so noisy). That is 25 core-hours for 100,000, so
+neither shortcut was built. The one saving is a key ceremony for each size, not for each day.
+
+**Judge from outside.** The checks read traffic, answers and public methods. The core was being written at the same time,
+and the checks of lanes, log, rows and money came through the change from plain to blinded shares untouched.
+
+**Count votes, not certificates.** A check on the certificates that someone collects would miss a fork that the simulated
+liar was too simple to use. So two quorums of votes *sent* for one place are a failure, with every liar counted for both.
+The liars then only have to provoke honest votes.
+
+**Search the bytes for secrets.** The simulator knows every key, so it computes each share of each ciphertext and looks for
+it in every message. A leak in a new kind of message is then found with no new code. It does not work for the proofs of whole
+chunks, whose weights depend on the claim; those are recognised by type.
+
+**Plant bugs by patching the source.** A `Host` wrapper can fake a vote before fsync, but not a cut from 13 reports, and a
+switch in the core was ruled out. The test compiles a patched copy into its own class loader. The cost is that editing a
+patched line means editing the patch.
+
+## Planted bugs showed where the faults were weak
+
+With faults at random times and ambushes by kind of message, the seven required bugs were all caught within 90 small days.
+Two more that we added were not caught at all.
+
+| bug | before | what was missing | after |
+| --- | --- | --- | --- |
+| no lock in the log | 0 of 90 | Both rounds of votes are one kind of message, so losing that kind never left a lock without a commit. Faults now tell messages apart by their enum too, and an ambush may swallow the step that sprang it | 17 of 270 |
+| no catch-up of votes in flight | 0 of 720 | It takes a liar who hides a certificate, then several disks replaced in turn, all before the close. Liars began too late for that. They now smuggle one batch 2.6 s ahead | 2 of 540 |
+
+Offering the rival batch again and again, our first guess for the second, changed nothing alone. The rarer of the required
+bugs, in 630 small days: a vote before fsync 27, no catch-up 15, a cut from one report too few 6.
+
+## Real bugs found
+
+Seeds are those of the commit before each fix.
+
+| seeds | bug | fix |
+| --- | --- | --- |
+| 10 of the first 200 | A process that learned a tip two batches ahead forgot the stamp of a batch that it was checking. It took that for a lost receipt and stopped itself | The batch keeps the stamp that it had |
+| 41, 128 | A chunk's combination was stored and never synced. Peers are served from the store, which need not show such a write, so those who had missed it asked for ever | Sync it |
+| 451, 568 | **Data loss.** A new disk counted as refilled once it had the open lanes. Replacing disks in turn, just after a settlement, destroyed every copy of the revealed rows | `refilling()` waits for results and rows |
+| 34 | **Data loss.** An old disk never counted as refilling at all, so the next could be wiped before it had fetched its batches, and a batch in the cut was gone | `refilling()` is true after every start |
+| 525, 907 | Our own fix above deadlocked. Rows may need a quorum, restarted peers would not vote until enough others were refilled, and the refilling one was waiting for rows | Two signals. Peers are told once the lanes are whole, which needs no quorum; only the operator's signal waits for rows |
+| 474 | A new disk took a snapshot only when 2q-n peers offered one. With q up and some of them new too, fewer have one | After 3 s with no block, one offer will do |
+| 1618 | A disk counted as refilled without the body of the block that it was locked on. After all were replaced the log had a lock and no body, and stopped for good | `refilling()` waits for that body |
+
+Five of the seven are about what "refilled" means. The design tolerates disks "lost and not yet refilled" without saying what
+a disk must hold again, and each part of the core had its own answer.
+
+## One invariant was wrong
+
+At first nothing that opens a bid could leave a validator before *its own* clock passed the close. That failed 5 of the first
+200 days, when an opener with a slow clock combined and passed on other validators' shares. It had added nothing: anyone could
+have combined them. Now a share waits for the clock of its maker, whoever sends it, and a key for a quorum's clocks.
+
+## Still open
+
+- A new disk copies a settled auction's result and rows, but not its batches or the proofs of its opening. When every disk has
+  been replaced, that auction can be read and no longer exported for an audit.
+- By reasoning, not yet seen: first-round votes on a block that are held back until every disk has been replaced, with no
+  block committed meanwhile, would make a lock whose body nobody has.

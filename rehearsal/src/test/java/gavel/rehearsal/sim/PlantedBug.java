@@ -1,0 +1,106 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
+import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
+import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
+import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
+import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
+import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
+import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
+
+import gavel.rehearsal.sim.PatchedBuild.Patch;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A mistake that the design warns of, as a change to the real source.
+ *
+ * @param symptom what the verdict must match: the invariant that the mistake breaks
+ * @param likelySeeds tried first. They only save time, since a change to the core may move the catch to another day
+ */
+record PlantedBug(String name, String symptom, List<Integer> likelySeeds, List<Patch> patches) {
+    private static final String OWN_STAMP = """
+            next.certificate().votes().stream()
+                    .map(vote -> vote.timeNs())
+                    .sorted()
+                    .toList()
+                    .get(next.certificate().votes().getFirst().boots().numbers().size()
+                            - next.certificate().votes().size())""";
+
+    static final List<PlantedBug> ALL = List.of(
+            bug("a receipt after one round", RECEIPTS_ARE_REVEALED, 7, 8, 27)
+                    .in("core.lane.OwnLane", "Round receipted = certified;", "Round receipted = round;")
+                    .in("core.lane.ReceiptFinder", "place.batch() + 1", "place.batch()")
+                    .in("protocol.lane.Receipt", "header.previous().root()", "header.root()")
+                    .in("protocol.lane.Receipt", "header.number() - 1", "header.number()")
+                    .in("protocol.lane.Receipt", "header.previous().stampNs()", OWN_STAMP),
+            bug("a vote before fsync", RECEIPTS_ARE_REVEALED, 58, 171, 263, 282, 258, 295, 101, 148, 28)
+                    .in(
+                            "core.lane.Voter",
+                            "self.store().afterSync(() -> votes.forEach(Runnable::run));",
+                            "votes.forEach(Runnable::run); self.store().afterSync(() -> {});"),
+            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 24, 22, 23, 29, 61, 62)
+                    .in("core.lane.Voter", "&& open.getAsBoolean()", ""),
+            bug(
+                            "a vote after the seal, once the clock is set back",
+                            REVEALED_WAS_CERTIFIED_IN_TIME,
+                            71,
+                            318,
+                            417,
+                            292,
+                            446,
+                            662)
+                    .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
+            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED, 82, 144, 222, 336, 457, 531)
+                    .in("core.close.Closing", "self.cluster().quorum()", "self.cluster().quorum() - 1")
+                    .in(
+                            "protocol.close.CutProof",
+                            "!Voice.isQuorum(cluster, reports.stream().map(Report::vote).toList())",
+                            "Voice.choose(reports.stream().map(Report::vote).toList(), cluster.quorum() - 1).isEmpty()"),
+            bug("no catch-up", RECEIPTS_ARE_REVEALED, 358, 246, 288, 309, 323, 384, 14, 194)
+                    .in("core.Validator", "run.inherit(ofAuction);", ""),
+            bug("no catch-up of votes in flight", ONE_CERTIFICATE_PER_PLACE, 473, 403)
+                    .in("core.lane.Lanes", "replica.inherit(promises);", ""),
+            bug("no lock in the log", ONE_LOG, 205, 3, 53, 33, 197, 9)
+                    .in("core.log.Agreement", "if (proofs.lock().isPresent()) {", "if (false) {")
+                    .in("core.log.Agreement", "&& proofs.lock().isEmpty()", "")
+                    .in(
+                            "core.log.Agreement",
+                            "|| proofs.lock().filter(lock -> !lock.header().equals(header)).isPresent()",
+                            ""),
+            bug("a share before the close entry", SEALED_UNTIL_THE_CLOSE_ENTRY, 1)
+                    .in("core.opening.Gate", "&& auction.unlock().isPresent()", "")
+                    .in("core.opening.Releaser", "auction.unlock().isEmpty() ||", "!parts.gate().mayRelease() ||")
+                    .in("core.opening.Releaser", "check(auction.unlock().orElseThrow())", "check(auction.blinds())")
+                    .in(
+                            "core.opening.Releaser",
+                            "check(Unlock unlock)",
+                            "check(List<gavel.protocol.opening.Blind> all)")
+                    .in("core.opening.Releaser", "unlock.blinds()", "all"),
+            bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 31, 16, 26)
+                    .in("core.opening.Unlocker", "parts.chunks().allHeld()", "auction.cut(self.shard()).isPresent()"),
+            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of")
+                    .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""));
+
+    boolean isShownBy(String verdict) {
+        return verdict.matches("[^:]*: " + symptom + ".*");
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private static PlantedBug bug(String name, Object symptom, Integer... likelySeeds) {
+        return new PlantedBug(name, symptom.toString(), List.of(likelySeeds), List.of());
+    }
+
+    private PlantedBug in(String className, String before, String after) {
+        Patch patch = new Patch("gavel." + className, before, after);
+        return new PlantedBug(
+                name,
+                symptom,
+                likelySeeds,
+                Stream.concat(patches.stream(), Stream.of(patch)).toList());
+    }
+}
