@@ -15,6 +15,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
@@ -68,17 +69,38 @@ public final class Reader {
 
     /** Every auction, oldest first. */
     public CompletableFuture<List<AuctionInfo>> auctions() {
-        return Paging.list(
+        CompletableFuture<List<AuctionInfo>> agreed = Paging.list(
                 from -> ask(0, Call.get(Urls.AUCTIONS + "?from=" + from), Replies.Auctions.class)
                         .agreed(),
                 Replies.Auctions::auctions,
                 Replies.Auctions::next);
+        return Futures.then(
+                agreed, all -> Futures.all(all.stream().map(this::confirmed).toList()));
     }
 
     /** The auction with this id, or else the latest with this name. */
     public CompletableFuture<AuctionInfo> auction(String nameOrId) {
-        return ask(0, Call.get(Urls.auction(Names.check("auction", nameOrId))), AuctionInfo.class)
-                .agreed();
+        Call call = Call.get(Urls.auction(Names.check("auction", nameOrId)));
+        return Futures.then(ask(0, call, AuctionInfo.class).agreed(), this::confirmed);
+    }
+
+    /**
+     * A bid stays sealed until the close that its auction's id hashes, against more liars than can agree on an answer.
+     * So an open auction's close is checked against its listing: they could otherwise show a later one.
+     */
+    private CompletableFuture<AuctionInfo> confirmed(AuctionInfo info) {
+        if (info.stage() != Stage.OPEN) {
+            return CompletableFuture.completedFuture(info);
+        }
+        return Futures.map(listing(info.id()), listing -> {
+            if (listing.closeNs() != info.closeNs() || !listing.name().equals(info.name())) {
+                throw new ClusterException(
+                        false,
+                        "%d validators gave a false name or close for auction %s: do not bid, and tell the exchange"
+                                .formatted(cluster.overlap(), info.id()));
+            }
+            return info;
+        });
     }
 
     /** One process's own word on an auction, unverified. */

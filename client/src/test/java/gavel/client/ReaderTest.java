@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.SlotFate;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class ReaderTest {
     private static final Duration SOON = Duration.ofSeconds(60);
-    private static final AuctionInfo TRUE = info(Stage.OPEN);
+    private static final AuctionInfo TRUE = info(Stage.CLOSED);
     private static final Listing LISTING = new Listing("day", 1, List.of(Listing.Lot.named("a")));
 
     private ScriptedCluster servers;
@@ -89,6 +91,18 @@ class ReaderTest {
     }
 
     @Test
+    void noNumberOfLiarsCanShowALaterCloseThanTheOneThatBidsAreSealedUntil() {
+        AuctionInfo open = serveOpenAuction(LISTING.closeNs());
+        assertThat(reader.auction("day")).succeedsWithin(SOON).isEqualTo(open);
+        assertThat(reader.auctions()).succeedsWithin(SOON).isEqualTo(List.of(open));
+
+        serveOpenAuction(LISTING.closeNs() + 1);
+        for (var asked : List.of(reader.auction("day"), reader.auctions())) {
+            assertThat(asked).failsWithin(SOON).withThrowableThat().withMessageContaining("false name or close");
+        }
+    }
+
+    @Test
     void exclusionNeedsMoreWitnessesThanMayLie() throws InterruptedException {
         Summary summary = new Summary(Digest.ZERO, List.of(Digest.ZERO), Digest.ZERO);
         Replies.Fates excluded = new Replies.Fates(List.of(new SlotFate.Excluded()));
@@ -103,6 +117,20 @@ class ReaderTest {
 
         servers.script = asked -> asked.reply(excluded);
         assertThat(fates).succeedsWithin(SOON).isEqualTo(List.of(new Fate.Excluded()));
+    }
+
+    private AuctionInfo serveOpenAuction(long closeNs) {
+        AuctionInfo info =
+                new AuctionInfo(LISTING.id(servers.cluster), "day", closeNs, 1, Stage.OPEN, Optional.empty());
+        Map<String, Object> replies = Map.of(
+                Urls.auction("day"),
+                info,
+                Urls.listing(info.id()),
+                LISTING,
+                Urls.AUCTIONS,
+                new Replies.Auctions(List.of(info), Optional.empty()));
+        servers.script = asked -> asked.reply(replies.get(asked.http().path()));
+        return info;
     }
 
     private void lieFirst(ScriptedCluster.Script liar, ScriptedCluster.Script honest) {
