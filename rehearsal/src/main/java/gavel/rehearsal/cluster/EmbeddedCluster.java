@@ -23,10 +23,18 @@ public final class EmbeddedCluster implements AutoCloseable {
     public EmbeddedCluster(Path dir, int validators, int threshold)
             throws IOException, InterruptedException, ExecutionException {
         folder = ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback());
+        for (NodeConfig config : holdCeremony(folder)) {
+            nodes.add(Node.start(config));
+        }
+    }
+
+    /** Holds a one-shard cluster's ceremony on threads of this JVM, and returns the configs, validator 1's first. */
+    public static List<NodeConfig> holdCeremony(ClusterFolder folder)
+            throws IOException, InterruptedException, ExecutionException {
         List<NodeConfig> configs = new ArrayList<>();
         List<Callable<Cluster>> ceremonies = new ArrayList<>();
         for (Peer peer : folder.processes(_ -> true)) {
-            ProcessFolder process = ProcessFolder.under(dir, peer);
+            ProcessFolder process = ProcessFolder.under(folder.dir(), peer);
             process.create(folder);
             NodeConfig config = NodeConfig.read(process.config());
             configs.add(config);
@@ -37,9 +45,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 ceremony.get();
             }
         }
-        for (NodeConfig config : configs) {
-            nodes.add(Node.start(config));
-        }
+        return configs;
     }
 
     public ClusterFolder folder() {
