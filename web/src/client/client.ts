@@ -31,7 +31,15 @@ export class Client {
       const info = await validator.auction(nameOrId);
       return agreed(bytesToHex(AuctionInfo.encode(info))) ? info : undefined;
     });
-    return found ?? Promise.reject(new Error(`no ${this.cluster.overlap} validators agree on ${nameOrId}`));
+    if (found === undefined) {
+      throw new Error(`no ${this.cluster.overlap} validators agree on ${nameOrId}`);
+    }
+    // Bids stay sealed until the close that the id hashes, against more liars than it takes to agree on a later one.
+    const listed = found.stage === "open" ? await this.listing(found.id) : found;
+    if (listed.name !== found.name || listed.closeNs !== found.closeNs) {
+      throw new Error(`${this.cluster.overlap} validators gave a false name or close for auction ${found.id}`);
+    }
+    return found;
   }
 
   async listing(auction: Hex): Promise<Listing> {

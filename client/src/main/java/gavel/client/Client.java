@@ -19,6 +19,7 @@ public final class Client implements AutoCloseable {
     private final Network network;
     private final Loop loop;
     private final List<Links> links;
+    private final Reader reader;
 
     Client(Network network, Loop loop, int connections) {
         this.network = network;
@@ -26,6 +27,7 @@ public final class Client implements AutoCloseable {
         this.links = IntStream.range(0, network.cluster().shards())
                 .mapToObj(shard -> new Links(network.dialer(), loop, network.reputation(shard), shard, connections))
                 .toList();
+        this.reader = new Reader(this);
     }
 
     public Cluster cluster() {
@@ -51,7 +53,7 @@ public final class Client implements AutoCloseable {
     }
 
     public Reader reader() {
-        return new Reader(this);
+        return reader;
     }
 
     /** What an auditor reads. */

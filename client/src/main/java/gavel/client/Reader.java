@@ -15,6 +15,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.tally.CertifiedResult;
@@ -28,7 +29,9 @@ import gavel.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,6 +48,8 @@ public final class Reader {
 
     private final Client client;
     private final Cluster cluster;
+    /** Open auctions that matched their listings, which are too large to fetch at every poll. */
+    private final Set<AuctionInfo> matched = ConcurrentHashMap.newKeySet();
 
     Reader(Client client) {
         this.client = client;
@@ -89,7 +94,7 @@ public final class Reader {
      * So an open auction's close is checked against its listing: they could otherwise show a later one.
      */
     private CompletableFuture<AuctionInfo> confirmed(AuctionInfo info) {
-        if (info.stage() != Stage.OPEN) {
+        if (info.stage() != Stage.OPEN || matched.contains(info)) {
             return CompletableFuture.completedFuture(info);
         }
         return Futures.map(listing(info.id()), listing -> {
@@ -99,6 +104,10 @@ public final class Reader {
                         "%d validators gave a false name or close for auction %s: do not bid, and tell the exchange"
                                 .formatted(cluster.overlap(), info.id()));
             }
+            if (matched.size() > Ledger.MAX_UNSETTLED) {
+                matched.clear();
+            }
+            matched.add(info);
             return info;
         });
     }

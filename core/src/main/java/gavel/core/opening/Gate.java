@@ -110,7 +110,7 @@ final class Gate {
         };
     }
 
-    /** The clock counts as well as the log, so that one fast clock and 13 liars' votes do not draw this share. */
+    /** The clock counts as well as the log, because 13 liars and one honest vote can put an unlock in the log. */
     boolean mayRelease() {
         return self.active()
                 && auction.unlock().isPresent()

@@ -24,7 +24,8 @@ import java.util.random.RandomGenerator;
  * <ol>
  *   <li>It asks q-1 others which of its boots they know, and takes the next number.
  *   <li>It registers that boot with q-1 others, who from then on say so in every vote. A certificate that counts a vote
- *       from its earlier boots therefore has an honest voter who voted first and then answered.
+ *       from its earlier boots therefore has an honest voter who voted first and then answered, as long as
+ *       the liars and the disks that have forgotten, this one included, are fewer than 2q-n.
  *   <li>It hands their memories on, to be taken as its own.
  * </ol>
  *

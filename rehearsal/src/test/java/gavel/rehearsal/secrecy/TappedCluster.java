@@ -145,12 +145,14 @@ final class TappedCluster implements AutoCloseable {
                         .allMatch(was -> heartbeats(was.getKey()) > was.getValue() + HEARTBEATS_TO_ANSWER));
     }
 
-    /** Waits until every validator's own log has the auction at this stage. */
+    /** Waits until every validator's own log has the auction at this stage, or past it. */
     void awaitStage(Digest auction, Stage stage) throws IOException, InterruptedException {
         Patience.await(
                 "the stage " + stage,
                 () -> validators()
-                        .allMatch(validator -> stage(validator, auction).equals(Optional.of(stage))));
+                        .allMatch(validator -> stage(validator, auction)
+                                .filter(reached -> reached.compareTo(stage) >= 0)
+                                .isPresent()));
     }
 
     Optional<Stage> stage(int validator, Digest auction) {
