@@ -249,10 +249,7 @@ public final class KeyCeremony {
 
     private String describe(int validator) {
         return roster.member(validator).name()
-                + network.links().stream()
-                        .filter(link -> link.peer().validator() == validator && !link.bulk())
-                        .flatMap(link -> link.problem().stream())
-                        .findFirst()
+                + network.problem(new Peer(validator, 0))
                         .map(problem -> " (" + problem + ")")
                         .orElse("");
     }

@@ -39,7 +39,7 @@ final class Link {
     private long queuedBytes;
     private boolean flushDue;
 
-    private volatile @Nullable Connection newest;
+    private @Nullable Connection newest;
     private @Nullable Connection older;
     private volatile @Nullable String problem;
     private boolean dialling;
@@ -174,8 +174,12 @@ final class Link {
         }
     }
 
-    synchronized Network.LinkState state() {
-        return new Network.LinkState(peer, bulk, newest != null, queuedBytes, Optional.ofNullable(problem));
+    Optional<String> problem() {
+        return Optional.ofNullable(problem);
+    }
+
+    synchronized long queuedBytes() {
+        return queuedBytes;
     }
 
     private void dialAgainLater() {

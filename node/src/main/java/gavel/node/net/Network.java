@@ -20,9 +20,6 @@ import java.util.function.BiConsumer;
  * <p>One thread of its own does all the reading, decoding and writing, so a storm of clients does not delay it.
  */
 public final class Network<M> implements AutoCloseable {
-    /** One link, with the reason if it is down. */
-    public record LinkState(Peer peer, boolean bulk, boolean connected, long queuedBytes, Optional<String> problem) {}
-
     private record Route(Peer peer, boolean bulk) {}
 
     private record Source(int validator, boolean bulk) {}
@@ -78,8 +75,13 @@ public final class Network<M> implements AutoCloseable {
         sockets.execute(() -> due.forEach(Link::flush));
     }
 
-    public List<LinkState> links() {
-        return links.values().stream().map(Link::state).toList();
+    /** Why there is no connection to a peer, if there is none and that is known. */
+    public Optional<String> problem(Peer peer) {
+        return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::problem);
+    }
+
+    public long queuedBytes() {
+        return links.values().stream().mapToLong(Link::queuedBytes).sum();
     }
 
     public Traffic traffic() {

@@ -40,7 +40,7 @@ public record Health(
     public record Neighbour(int validator, boolean alive, boolean voting, Optional<String> problem) {}
 
     /** Runs on the core thread. */
-    static Health of(Validator validator, List<Network.LinkState> links) {
+    static Health of(Validator validator, Network<?> network) {
         Self self = validator.self();
         Liveness liveness = self.liveness();
         List<Neighbour> peers = IntStream.rangeClosed(1, self.cluster().size())
@@ -49,11 +49,7 @@ public record Health(
                         other,
                         liveness.alive(other),
                         liveness.voting(other),
-                        links.stream()
-                                .filter(link ->
-                                        link.peer().equals(self.shardPeers().get(other - 1)) && !link.bulk())
-                                .flatMap(link -> link.problem().stream())
-                                .findFirst()))
+                        network.problem(self.shardPeers().get(other - 1))))
                 .toList();
         long[] aheadNs = liveness.living().stream()
                 .mapToLong(other -> other == self.validator() ? 0 : liveness.clockAheadNs(other))

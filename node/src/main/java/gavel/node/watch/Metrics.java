@@ -81,12 +81,7 @@ public final class Metrics {
         counter("peer_received_bytes_total", "Messages received from peers", network.traffic()::receivedBytes);
         counter("peer_dropped_total", "Messages for peers out of reach or not reading", network.traffic()::dropped);
         counter("peer_malformed_total", "Messages that no honest peer sends", network.traffic()::malformed);
-        gauge(
-                "peer_queued_bytes",
-                "Messages waiting to be sent",
-                () -> network.links().stream()
-                        .mapToLong(Network.LinkState::queuedBytes)
-                        .sum());
+        gauge("peer_queued_bytes", "Messages waiting to be sent", network::queuedBytes);
     }
 
     public void watch(DiskStore store, Path data) {

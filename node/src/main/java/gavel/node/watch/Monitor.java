@@ -32,7 +32,7 @@ public final class Monitor {
         this.validator = validator;
         this.core = core;
         this.network = network;
-        this.health = Health.of(validator, network.links());
+        this.health = Health.of(validator, network);
         core.after(PERIOD, this::look);
     }
 
@@ -68,7 +68,7 @@ public final class Monitor {
         lateNs = Math.max(0, nowNs - lookedNs - PERIOD.toNanos());
         lookedNs = nowNs;
         Health before = health;
-        Health now = Health.of(validator, network.links());
+        Health now = Health.of(validator, network);
         health = now;
         if (now.active() && !before.active()) {
             LOG.info("recovery has ended; voting from log height {}", now.logHeight());

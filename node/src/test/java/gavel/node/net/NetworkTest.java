@@ -88,7 +88,8 @@ class NetworkTest {
             int number = life;
             await(
                     "it is missed",
-                    () -> send(sender, TWO, note(-1, 1)) && !problem(sender).isEmpty());
+                    () -> send(sender, TWO, note(-1, 1))
+                            && !problem(sender, TWO).isEmpty());
             try (var _ = start(roster.site(TWO), Runnable::run)) {
                 await("it hears", () -> send(sender, TWO, note(number, 1)) && hasHeard(number));
             }
@@ -106,8 +107,8 @@ class NetworkTest {
 
         await(
                 "both give up",
-                () -> !problem(honest).isEmpty() && !problem(stranger).isEmpty());
-        assertThat(problem(honest)).contains("not the one in the cluster file");
+                () -> !problem(honest, TWO).isEmpty() && !problem(stranger, ONE).isEmpty());
+        assertThat(problem(honest, TWO)).contains("not the one in the cluster file");
         assertThat(heard).isEmpty();
     }
 
@@ -118,11 +119,13 @@ class NetworkTest {
         try (var _ = start(new Site(roster.roster(), TWO, third, Digest.ZERO, Optional.empty()), Runnable::run)) {
             await(
                     "refusal",
-                    () -> send(honest, TWO, note(1, 1)) && problem(honest).contains("3/0 is at its address"));
+                    () -> send(honest, TWO, note(1, 1)) && problem(honest, TWO).contains("3/0 is at its address"));
         }
         Digest other = new Digest(1, 1, 1, 1);
         start(new Site(roster.roster(), TWO, roster.site(TWO).tls(), other, Optional.empty()), Runnable::run);
-        await("refusal", () -> send(honest, TWO, note(1, 1)) && problem(honest).contains("another cluster"));
+        await(
+                "refusal",
+                () -> send(honest, TWO, note(1, 1)) && problem(honest, TWO).contains("another cluster"));
         assertThat(heard).isEmpty();
     }
 
@@ -139,7 +142,7 @@ class NetworkTest {
             IntStream.range(0, 2_000).forEach(_ -> send(flooder, ONE, large));
 
             assertThat(flooder.traffic().dropped()).isPositive();
-            assertThat(flooder.links()).allMatch(link -> link.queuedBytes() < 17 << 20);
+            assertThat(flooder.queuedBytes()).isLessThan(17 << 20);
             assertThat(receiver.traffic().receivedBytes()).isLessThan(5 << 20);
 
             long before = receiver.traffic().receivedBytes();
@@ -180,12 +183,8 @@ class NetworkTest {
         return true;
     }
 
-    private static String problem(Network<Note> network) {
-        return network.links().stream()
-                .filter(link -> !link.bulk())
-                .flatMap(link -> link.problem().stream())
-                .findFirst()
-                .orElse("");
+    private static String problem(Network<Note> network, Peer peer) {
+        return network.problem(peer).orElse("");
     }
 
     private static Note note(int number, int size) {

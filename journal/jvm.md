@@ -1,0 +1,50 @@
+# The validator's JVM flags
+
+## The collector
+
+A 4 GB machine must hold a day's bids without long pauses, and 21 small validators must fit a laptop. I ran 600,000 bids
+in 30 s on three validators, each with 4 processors and a 2.6 GB heap, two clusters at a time on a 32-core machine that ran
+nothing else. Three runs each:
+
+| collector | pauses in all, for each process | longest pause | peak resident memory | CPU per bid |
+| --- | --- | --- | --- | --- |
+| G1, aiming at 15 ms (chosen) | 1.7, 2.1, 5.6 s | 90 to 129 ms | 1.3 to 2.3 GB | 801 to 919 µs |
+| G1, 1.5 GB from the start, tenuring at once | 1.3, 2.3, 2.8 s | 84 to 151 ms | 1.8 to 2.0 GB | 805 to 870 µs |
+| ZGC | 0.4, 0.4, 0.5 s | 83 to 84 ms | 2.7 to 2.9 GB | 797 to 925 µs |
+| generational Shenandoah | 0.4, 0.5, 0.5 s | 66 to 146 ms | 2.8 GB | 843 to 937 µs |
+
+I expected ZGC to win. It pauses far less in all, but its longest pause was hardly shorter, and it always took the whole
+heap. In the runs where the two ran side by side, each second's 99.9th percentiles of the wait were alike: in the quietest run,
+from 10 s to 3 s before the close, 81 to 193 ms with G1 and 85 to 191 ms with ZGC. So G1 stays, for its memory.
+
+This is not a clean test. Three validators each take a third of the entries and of the opening, and all four collectors
+were overloaded in the last second. The host also took processor time away in most runs. On 21 separate machines with
+memory to spare, ZGC is worth another try: `GAVEL_JAVA_OPTS="-XX:-UseG1GC -XX:+UseZGC"`.
+
+## The compiler
+
+With 21 validators on one machine, the largest user of processor time was the optimising compiler. 60,000 bids in 20 s,
+seconds of CPU for each process from its start:
+
+| `FreqInlineSize`, `InlineSmallCode` | optimising compiler | core thread | background work | whole process | results after |
+| --- | --- | --- | --- | --- | --- |
+| 325, 2,500 (the defaults; two runs) | 19.5, 16.5 | 5.1, 5.2 | 6.3, 5.7 | 49.5, 43.3 | 4.9, 4.2 s |
+| 120, 1,000 (chosen; two runs) | 10.1, 9.7 | 6.0, 5.9 | 5.9, 6.0 | 39.3, 38.2 | 3.7, 3.5 s |
+| 50, 500 (one run) | 6.8 | 6.4 | 6.5 | 37.5 | 3.7 s |
+
+The core thread's time rose by a seventh. The last row saves little more in all, and leaves slower code for good.
+The curve kernel is indifferent: in JMH on a busy machine a share took 10.2 µs against 11.5, and a proof check 11.7 against
+10.4.
+
+Compiling later (thresholds about five times higher) was worse. In one noisy run on four validators it saved 5 s of
+compiling and cost 10 s in the code left slow.
+
+The paths of the close still run cold the first time after a start. A practice auction at each start would cure that, for
+roughly the 13 s of compiling above and the auction itself in every process, which a laptop's demo cannot afford. I did not
+build it.
+
+## The incubator warning
+
+`--add-modules=jdk.incubator.vector` prints a warning on every command, and no flag turns it off. Filtering standard error
+would break progress bars. `Jvm.loadVectorApi` loads the module through an internal JDK call instead. If a later JDK removes
+that call, the error names the flag to add.
