@@ -53,7 +53,10 @@ final class Delivery {
 
     private ValidatorSet busy = ValidatorSet.NONE;
     private Loop.Timer timer = Loop.Timer.NONE;
+
+    /** How many copies went out while a validator was merely slow. */
     private int hedges;
+
     private int pauses;
 
     /** Whether some validator may have put the entries in a batch without saying so. */
@@ -71,22 +74,17 @@ final class Delivery {
         if (isOver()) {
             return;
         }
-        ValidatorSet avoid = tried;
-        for (Attempt attempt : flying) {
-            avoid = avoid.with(attempt.validator());
-        }
-        Optional<Link> chosen = links.chooseAny(avoid);
+        Optional<Link> chosen = links.chooseAny(asked());
         if (chosen.isEmpty()) {
             tried = ValidatorSet.NONE;
             pause(0);
             return;
         }
         Link link = chosen.get();
-        boolean wasOpen = link.isOpen();
         Attempt attempt = new Attempt(link.validator(), System.nanoTime(), open);
         flying.add(attempt);
-        long patienceNs = reputation.patienceNs() << (Math.min(hedges / 2, 4) + (wasOpen ? 0 : 1));
-        schedule(bolder(patienceNs), () -> onLate(attempt, patienceNs));
+        long patienceNs = reputation.patienceNs();
+        schedule(bolder(patienceNs) * 2 / 3, () -> onSlow(attempt, patienceNs));
         link.call(bidding.call(Parcel.bytes(open)))
                 .onSuccess(reply -> onReply(attempt, reply))
                 .onFailure(_ -> {
@@ -101,19 +99,53 @@ final class Delivery {
         return leftNs > BOLDEST_NS ? Math.min(waitNs, Math.max(BOLDEST_NS, leftNs / 3)) : waitNs;
     }
 
+    /** Those that must not get the next attempt. */
+    private ValidatorSet asked() {
+        ValidatorSet asked = tried;
+        for (Attempt attempt : flying) {
+            asked = asked.with(attempt.validator());
+        }
+        return asked;
+    }
+
+    /** With no other request to judge the validator by, a ping tells silent from slow. */
+    private void onSlow(Attempt attempt, long patienceNs) {
+        if (!reputation.hasServed(attempt.validator(), System.nanoTime() - patienceNs / 3)) {
+            links.pingAll();
+        }
+        schedule(bolder(patienceNs / 3), () -> onLate(attempt, patienceNs));
+    }
+
     private void onLate(Attempt attempt, long patienceNs) {
         if (isOver()) {
             return;
         }
-        boolean beforeClose = bidding.untilCloseNs() > 0;
-        if (reputation.judgeSilence(attempt.validator(), attempt.sentNs())
-                || System.nanoTime() - attempt.sentNs() >= LIMIT_OF_PATIENCE * patienceNs
-                || (beforeClose && reputation.affordHedge(open.size()))) {
+        ValidatorSet mute = links.findMute(patienceNs / 3);
+        tried = tried.plus(mute);
+        if (mute.has(attempt.validator()) || reputation.judgeSilence(attempt.validator(), attempt.sentNs())) {
+            attempt();
+        } else if (isOverdue(attempt) || isWorthHedging(attempt, patienceNs)) {
             hedges++;
             attempt();
         } else {
-            schedule(bolder(patienceNs / 4), () -> onLate(attempt, patienceNs));
+            onSlow(attempt, patienceNs);
         }
+    }
+
+    /** It needs no credit and may dial, so after the first few each such hedge waits twice as long as the last. */
+    private boolean isOverdue(Attempt attempt) {
+        return System.nanoTime() - attempt.sentNs()
+                >= LIMIT_OF_PATIENCE * reputation.patienceNs() << Math.max(0, hedges - 2);
+    }
+
+    /** Against a validator that may be merely slow: on credit, or at the last chance if it has shown no sign of work. */
+    private boolean isWorthHedging(Attempt attempt, long patienceNs) {
+        long leftNs = bidding.untilCloseNs();
+        if (leftNs <= 0 || hedges > 0 || !links.hasOpen(asked())) {
+            return false;
+        }
+        boolean lastChance = leftNs < patienceNs && !reputation.hasServed(attempt.validator(), attempt.sentNs());
+        return lastChance || reputation.affordHedge(open.size());
     }
 
     private void onReply(Attempt attempt, Reply reply) {

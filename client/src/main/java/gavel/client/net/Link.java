@@ -18,6 +18,7 @@ public final class Link {
     /** Longer than any honest validator holds a request. */
     private static final long WATCH_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LONGEST_WAIT_MS + 5_000);
 
+    private static final int PING_BYTES = 8;
     private static final int MAX_REPLY_BYTES = 64 << 20;
     private static final CharSequence WIRE = HttpHeaders.createOptimized(Urls.WIRE_TYPE);
 
@@ -27,6 +28,8 @@ public final class Link {
     private Loop.Timer watch = Loop.Timer.NONE;
     private int bytesInFlight;
     private int callsInFlight;
+    private long pingedNs = System.nanoTime();
+    private boolean pinging;
     private boolean stirred;
     private boolean ended;
 
@@ -61,6 +64,20 @@ public final class Link {
                     callsInFlight--;
                     stirred = true;
                 });
+    }
+
+    /** Asks for a sign of life, unless it is already waiting for one. */
+    void ping() {
+        if (isOpen() && !pinging) {
+            pinging = true;
+            pingedNs = System.nanoTime();
+            connection.result().ping(Buffer.buffer(new byte[PING_BYTES])).onComplete(_ -> pinging = false);
+        }
+    }
+
+    /** Whether a ping, or the dialling, has gone unanswered for this long. */
+    boolean isMute(long waitNs) {
+        return (pinging || !isOpen()) && System.nanoTime() - pingedNs >= waitNs;
     }
 
     int bytesInFlight() {

@@ -26,6 +26,9 @@ public final class Links {
 
     private static final long REPLACE_LAST_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final int MOST_DOUBLINGS = 6;
+    private static final int ROUND_TRIPS_TO_OPEN = 2;
+
     private final Dialer dialer;
     private final Loop loop;
     private final Reputation reputation;
@@ -79,6 +82,33 @@ public final class Links {
     /** The same, whatever their standing: the last resort. */
     public Optional<Link> chooseAny(ValidatorSet avoid) {
         return choose(avoid).or(() -> best(avoid));
+    }
+
+    /** Whether {@link #choose} has an open connection to give, and so need not dial. */
+    public boolean hasOpen(ValidatorSet avoid) {
+        ValidatorSet unwanted = avoid.plus(reputation.shunned());
+        return links.stream().anyMatch(link -> link.isOpen() && !unwanted.has(link.validator()));
+    }
+
+    /** Pings the standbys too, so that a hedge does not go to a second silent validator. */
+    public void pingAll() {
+        links.forEach(Link::ping);
+    }
+
+    /**
+     * Finds the validators that have left a ping unanswered for {@code waitNs}, or a handshake for longer, and are now
+     * shunned for it. The wait doubles with each extra connection, or else a slow machine would breed handshakes.
+     */
+    public ValidatorSet findMute(long waitNs) {
+        long pingNs = waitNs << Math.clamp(links.size() - standing, 0, MOST_DOUBLINGS);
+        ValidatorSet mute = ValidatorSet.NONE;
+        for (Link link : links) {
+            if (link.isMute(link.isOpen() ? pingNs : ROUND_TRIPS_TO_OPEN * pingNs)
+                    && reputation.suspect(link.validator())) {
+                mute = mute.with(link.validator());
+            }
+        }
+        return mute;
     }
 
     /** Every validator in the order to ask: those already connected, then others at random, then the shunned. */

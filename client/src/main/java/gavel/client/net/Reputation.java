@@ -44,7 +44,8 @@ public final class Reputation {
     /** When the newest request that has its receipt was sent. */
     private long newestServedNs;
 
-    private int credit = MOST_CREDIT;
+    /** It starts empty: otherwise many small traders, each with a process of its own, would all hedge at once. */
+    private int credit;
 
     public Reputation(int validators, int quorum, LongSupplier clockNs) {
         this.clockNs = clockNs;
@@ -88,15 +89,15 @@ public final class Reputation {
             medianAtNs = nowNs;
             patienceNs = Math.min(MOST_PATIENCE_NS, medianWaitNs() * 3 / 2 + PATIENCE_MARGIN_NS);
         }
-        if (standing.waitNs > 2 * patienceNs && shunned.size() < expendable) {
-            shun(validator);
+        if (standing.waitNs > 2 * patienceNs) {
+            suspect(validator);
         } else if (sentNs - standing.shunnedAtNs > 0 && waitNs < patienceNs) {
             pardon(validator);
         }
     }
 
     /**
-     * Whether a validator that has sat on a request since {@code sentNs} is silent, in which case it is shunned: it has
+     * Whether a validator that has sat on a request since {@code sentNs} is silent, in which case it is suspected: it has
      * given no receipt meanwhile, though others have served later requests. If all are stalled, none is silent.
      */
     public synchronized boolean judgeSilence(int validator, long sentNs) {
@@ -104,10 +105,23 @@ public final class Reputation {
         boolean silent = nowNs - sentNs >= patienceNs
                 && nowNs - standing(validator).receiptAtNs >= patienceNs * 3 / 4
                 && newestServedNs - sentNs >= patienceNs / 8;
-        if (silent) {
+        return silent && suspect(validator);
+    }
+
+    /** Whether the validator has given any receipt since then. */
+    public synchronized boolean hasServed(int validator, long sinceNs) {
+        return standing(validator).receiptAtNs - sinceNs > 0;
+    }
+
+    /**
+     * Shuns on the evidence of time alone. If more than n - q seem slow, then the cluster or this process is, and moving
+     * every client would only add handshakes. Returns whether it is shunned.
+     */
+    synchronized boolean suspect(int validator) {
+        if (shunned.size() < expendable) {
             shun(validator);
         }
-        return silent;
+        return shunned.has(validator);
     }
 
     /** Takes the price of hedging so many entries, if there is the credit for it. */

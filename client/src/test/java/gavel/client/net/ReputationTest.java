@@ -34,7 +34,7 @@ class ReputationTest {
 
     @Test
     void hedgesAgainstTheSlowAddATenth() {
-        assertThat(reputation.affordHedge(1024)).isTrue();
+        assertThat(reputation.affordHedge(1)).isFalse();
         reputation.served(1, nowNs, 1000);
         assertThat(IntStream.range(0, 1000)
                         .filter(_ -> reputation.affordHedge(1))

@@ -1,0 +1,76 @@
+# Hedging
+
+## The problem
+
+A paused validator keeps its connections open and says nothing, so only a timer gets a bid away from it. But the same
+timer fires when the whole cluster is slow, and then copies add load at the worst moment. A client has to tell silent from
+slow, from as little as one request.
+
+## How it was measured
+
+A throwaway harness: 21 TLS servers in one JVM that answer with a valid receipt after 65 to 95 ms, and 1,000 clients with two
+connections each, sending 1,000 bids a second. The fault starts 3 s before the close, and the figures are for the 2,000 bids
+of the next 2 s. Each cell is one run, on a machine with a load average near 130, so tails are rough. It tests the policy,
+and says nothing of a validator's speed.
+
+| fault | the servers |
+| --- | --- |
+| paused | 7 stop their event loop |
+| cut off | 7 answer pings, and give no receipt. After 800 ms they say that they have no quorum |
+| 3 slow, all slow | answer after 400 to 430 ms |
+
+*Shared* is all clients in one process, with one memory of the validators, as in a rehearsal. *Alone* gives each client its
+own, as 40,000 separate traders have. Waits are the 99th and 99.9th percentiles in ms.
+
+| policy | paused | cut off | 3 slow | all slow: copies of each bid |
+| --- | --- | --- | --- | --- |
+| a copy every 150 ms, no memory | 990, 1599 | 402, 953 | 385, 426 | 3.00 |
+| a copy every 500 ms, no memory | 1454, 2157 | 925, 1040 | 429, 435 | 1.12 |
+| first version, shared | 235, 358 | 230, 379 | 222, 236 | 1.54 |
+| first version, alone | 923, 1382 | 403, 933 | 243, 374 | 2.72 |
+| **with pings, shared** | 235, 249 | 235, 384 | 219, 363 | 1.27 |
+| **with pings, alone** | 399, 944 | 927, 1118 | 427, 438 | 1.41 |
+
+The two fixed timers were the first version with its judgement switched off. They kept its doubling waits.
+
+## The first version (176b5d9)
+
+It waited 1.5 times the median validator's recent wait, plus 20 ms. A validator was silent if it had given no receipt while
+others served later requests. Against one that was not silent, copies came out of a budget of a tenth of the traffic, which
+started with 1,024 in it.
+
+That is sound in a load generator, and wrong for the real market. A lone client has no later requests to compare with, and
+its opening budget covers every bid that it will ever send. So when all validators slowed, lone clients nearly tripled the
+load. A rehearsal would never have shown it, because its clients share their memory.
+
+## What changed
+
+- The budget starts empty.
+- At two thirds of its patience, a client that has heard nothing pings all its connections. A paused process answers no
+  ping and a slow one does. Pinging the standby too saves a second wait in the one case in ten where both are paused.
+- Timing alone can condemn at most n - q validators. If more look slow, the trouble is the cluster's or the client's own.
+- A copy sent on the budget never opens a connection, and the wait for a ping doubles with each extra connection.
+
+The price is in the last row. A lone client now waits three times its patience on a validator that answers pings and does
+no work, so "cut off" and "3 slow" got worse for it. We took that, because a slow cluster under triple load endangers every
+bid, and a cut-off validator soon says so itself.
+
+Lone clients miss the 600 ms target at the 99.9th percentile when 7 validators are paused or cut off. Each must find the
+dead ones itself, and a third of its guesses are wrong. A validator could tell its clients whom it no longer hears; that is
+not built.
+
+## Wrong guesses
+
+The first runs collapsed, with every validator shunned and bids lost even in the calm. We blamed a storm of handshakes,
+then the garbage collector closing servers, then TLS resumption. It was the harness, which gave one answer to a request of
+two entries, so that the client rightly took all 21 for liars. The last two changes above date from the handshake theory,
+and were not measured apart from the others.
+
+A true collapse remains in the harness's first run in each JVM, when both ends are cold and short of processors. Every policy
+there had waits of seconds and sent two to seven copies. The table leaves that run out.
+
+## Refusals
+
+One validator's refusal is not believed, since six may lie. Asking seven costs seven times the work and five more handshakes,
+so the client avoids it where it can: it checks a "bad signature" or "bad proof" itself, and takes "closed" from two
+validators if its own clock agrees. The rest, mostly bids without funds, do go to seven.

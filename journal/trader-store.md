@@ -1,0 +1,55 @@
+# Placing each bid once
+
+## The problem
+
+Sealing is random, so sealing a row twice makes two bids, and validators cannot see that they are alike. Only the trader's
+machine can stop a file that is sent twice, or again after a crash, from bidding twice.
+
+## What makes two rows the same bid
+
+These were weighed, and only the last was built.
+
+| known by | fails when |
+| --- | --- |
+| the file's hash and the row's number | the trader adds a row, sorts, or saves as xlsx: every bid is placed again |
+| the reference | there is none, or one covers many lots |
+| randomness derived from the key and the row, with no store | the receipts, and what was withdrawn, still need a store |
+| lot, amount and reference, and which of equal rows it is | a corrected amount looks like a further bid |
+
+The last failure is caught where it can be: a new amount under a lot and reference that already have a standing bid stops
+the file. With no reference it is a further bid, since an account may bid twice on a lot.
+
+Naming a bid by its lot has a trap of the same kind. If `withdraw north` meant the one bid still standing there, then giving
+the command twice could withdraw two. So withdrawn bids count when a name is ambiguous.
+
+## The store
+
+Each change is a new numbered file, written whole and then renamed, under a lock that the desk and the command line share.
+An appended log would need rules for a torn tail. This needs none, and costs two syncs a change. Every command reads all of
+an auction's files, which is 7 MB after 10,000 bids.
+
+## Amounts
+
+`1.234` is 1234 in Berlin. Money has two decimals, so one could argue that it can mean nothing else, or take a hint from
+the other rows. But energy prices are often worked out to three places, a file can be pasted together from two sources, and
+a wrong guess is a thousandfold. Each amount is therefore read with both conventions, and refused if they differ.
+
+Of 114 machine-made variants of a CSV and an xlsx sample, none was misread. 31 were refused with the cause named, four of
+them for this rule.
+
+## A cold start
+
+One bid from a fresh JVM, against 4 local validators. The machine's load average was 60 to 150 on 32 cores, so processor
+time is the steadier figure.
+
+| | wall | user time |
+| --- | --- | --- |
+| as first written | 2.2 to 2.8 s | 4.7 to 5.0 s |
+| an ahead-of-time cache alone | 1.7 to 1.9 s | 3.2 to 3.5 s |
+| the quick compiler and the serial collector alone | 1.7 to 1.8 s | 2.2 to 2.3 s |
+| both, and describing only the command that was named | 1.1 to 1.2 s | 1.5 to 1.6 s |
+
+The cache must be recorded from a real bid, or it lacks TLS and HTTP/2. Recording on a trader's first bid would make that one
+take 8 s, perhaps at 10:59:55. So `account create` records it, against two validators inside its own process. picocli's
+classes are too old for the cache, and were the largest part left. Loading TLS and JSON on other threads meanwhile made no
+difference that this machine could show.
