@@ -55,7 +55,7 @@ Seeds are those of the commit before each fix.
 | 474 | A new disk took a snapshot only when 2q-n peers offered one. With q up and some of them new too, fewer have one | After 3 s with no block, one offer will do |
 | 1618 | A disk counted as refilled without the body of the block that it was locked on. After all were replaced the log had a lock and no body, and stopped for good | `refilling()` waits for that body |
 
-Five of the seven are about what "refilled" means. The design tolerates disks "lost and not yet refilled" without saying what
+Four of the seven are about what "refilled" means. The design tolerates disks "lost and not yet refilled" without saying what
 a disk must hold again, and each part of the core had its own answer.
 
 ## One invariant was wrong

@@ -82,7 +82,9 @@ final class SimulateCommand extends Action {
         text.printf(
                 "%,d entries sent, %,d with a receipt, %,d copies in cuts%n",
                 counts.entries(), counts.receipts(), counts.revealed());
-        text.printf("The slowest results came %,d ms after healing%n", counts.longestRecoveryMs());
+        text.printf(
+                "The slowest results came %,d ms after healing, in seed %d%n",
+                counts.longestRecoveryMs(), summary.slowestSeed());
         text.println(
                 summary.failed() == 0
                         ? "Every invariant held on all " + counts.days() + " days."

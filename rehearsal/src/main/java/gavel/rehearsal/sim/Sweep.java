@@ -31,6 +31,7 @@ public final class Sweep {
             Counts counts,
             SortedMap<String, Long> daysBySize,
             long shardedDays,
+            long slowestSeed,
             long failed,
             List<String> failures) {}
 
@@ -38,6 +39,7 @@ public final class Sweep {
     private final List<Report> failures = new ArrayList<>();
     private Counts counts = Counts.NONE;
     private long shardedDays;
+    private long slowestSeed;
     private long failed;
 
     private Sweep() {}
@@ -68,6 +70,9 @@ public final class Sweep {
     }
 
     private synchronized void add(Report report, Consumer<Report> onDay) {
+        if (report.counts().longestRecoveryMs() >= counts.longestRecoveryMs()) {
+            slowestSeed = report.seed();
+        }
         counts = counts.plus(report.counts());
         daysBySize.merge(report.size().quorum() + " of " + report.size().validators(), 1L, Long::sum);
         shardedDays += report.size().shards() > 1 ? 1 : 0;
@@ -84,6 +89,7 @@ public final class Sweep {
                 counts,
                 daysBySize,
                 shardedDays,
+                slowestSeed,
                 failed,
                 failures.stream().map(Report::verdict).toList());
     }
