@@ -7,13 +7,11 @@ import gavel.client.net.Reply;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +30,12 @@ final class Inquiry<T> {
 
     /** Validators that disagree are usually a block of the log apart, and agree a moment later. */
     private static final int ROUNDS = 5;
+
+    /**
+     * A validator that says "not yet" is asked again in its turn, because a crowd that moved on at every poll would
+     * spend the opening's processors on handshakes. It may be lying, so every so often one is dropped for another.
+     */
+    private static final int POLLS_PER_MOVE = 6;
 
     /** What a refusal claims. */
     private record Refusal(int status, String detail) {}
@@ -52,13 +56,14 @@ final class Inquiry<T> {
     private final class Round {
         final int number;
         final long startNs = System.nanoTime();
-        final Queue<Integer> unasked = new ArrayDeque<>();
+        final List<Integer> unasked = new ArrayList<>();
         final Map<Object, List<T>> answers = new HashMap<>();
         final Map<Refusal, Integer> refusals = new HashMap<>();
         int flying;
         int overdue;
         int heard;
         int archived;
+        int notYet;
 
         Round(int number) {
             this.number = number;
@@ -118,7 +123,7 @@ final class Inquiry<T> {
         int wanted =
                 isProof.isPresent() && round.heard <= 1 && agreeing == 0 ? 1 : overlap - Math.max(agreeing, refusing);
         while (round.flying - round.overdue < wanted && !round.unasked.isEmpty()) {
-            ask(round, round.unasked.remove());
+            ask(round, round.unasked.removeFirst());
         }
         boolean stale = System.nanoTime() - round.startNs > LONGEST.toNanos();
         boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
@@ -144,7 +149,7 @@ final class Inquiry<T> {
                 .call(call)
                 .toCompletionStage()
                 .toCompletableFuture()
-                .thenApplyAsync(reply -> weigh(asked, reply))
+                .thenApplyAsync(reply -> weigh(asked, validator, reply))
                 .exceptionally(error -> () -> trouble =
                         "validator " + validator + ": " + Futures.cause(error).getMessage())
                 .thenAcceptAsync(
@@ -160,7 +165,14 @@ final class Inquiry<T> {
     }
 
     /** Does the costly part here, and returns what the loop must then do. */
-    private Runnable weigh(Round asked, Reply reply) {
+    private Runnable weigh(Round asked, int validator, Reply reply) {
+        if (polling && reply.isNotYet()) {
+            return () -> {
+                if (++asked.notYet % POLLS_PER_MOVE != 0) {
+                    asked.unasked.add(Math.min(links.standing() - 1, asked.unasked.size()), validator);
+                }
+            };
+        }
         if (reply.status() == Urls.ARCHIVED_STATUS) {
             // Each administrator archives on its own, so this is no refusal until all have been asked.
             return () -> {

@@ -120,6 +120,14 @@ public final class Reader {
 
     /** Waits until the auction is settled or cancelled. */
     public CompletableFuture<AuctionInfo> end(Digest auction) {
+        // Waiting for a result takes one validator and costs it nothing. A stage takes 2q - n, which must keep looking.
+        CompletableFuture<ProvedLot> first = lot(auction, 0);
+        CompletableFuture<AuctionInfo> end = Futures.then(first.handle((_, _) -> auction), this::agreedEnd);
+        var _ = end.whenComplete((_, _) -> first.cancel(false));
+        return end;
+    }
+
+    private CompletableFuture<AuctionInfo> agreedEnd(Digest auction) {
         return inquire(0, Call.get(Urls.auction(auction) + WAIT), reply -> {
                     AuctionInfo info = reply.as(AuctionInfo.class);
                     return verified(info, info.hasEnded());

@@ -71,6 +71,23 @@ class ReaderTest {
     }
 
     @Test
+    void aWaitingReaderMostlyKeepsItsConnectionsButInTheEndAsksEveryone() {
+        servers.script = asked -> {
+            if (asked.turn() < ScriptedCluster.LIARS) {
+                asked.http().response().setStatusCode(204).end();
+            } else {
+                asked.fail(410, "cancelled");
+            }
+        };
+        assertThat(reader.result(TRUE.id()))
+                .failsWithin(SOON)
+                .withThrowableThat()
+                .withMessageContaining("cancelled");
+        assertThat(servers.heard.stream().limit(6).map(ScriptedCluster.Asked::turn))
+                .containsExactly(0, 1, 0, 1, 0, 1);
+    }
+
+    @Test
     void tooFewValidatorsGiveNoAnswer() {
         servers.script = asked -> asked.reply(TRUE);
         for (int validator = LIARS + 1; validator <= ScriptedCluster.SIZE; validator++) {

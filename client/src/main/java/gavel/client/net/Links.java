@@ -54,6 +54,11 @@ public final class Links {
         return loop;
     }
 
+    /** How many connections it keeps. */
+    public int standing() {
+        return standing;
+    }
+
     public Reputation reputation() {
         return reputation;
     }

@@ -14,6 +14,11 @@ public record Reply(int status, byte[] body) {
         return status == 200;
     }
 
+    /** Whether a long poll ended with nothing. */
+    public boolean isNotYet() {
+        return status == 204;
+    }
+
     /** Whether it says that the request is at fault, so that an honest validator would say so again. */
     public boolean blamesRequest() {
         return status >= 400 && status < 500 && status != 408 && status != 429;
