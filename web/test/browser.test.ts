@@ -96,6 +96,7 @@ test("the desk answers only its own page, with its token", async () => {
 
 test("a bid typed at the desk is sealed, and wins on the board", async () => {
   today = await market.list("today", "+25s", LOTS);
+  await desk.reload();
   await desk.getByRole("combobox", { name: "Auction" }).selectOption(today);
   await see(desk, "You have no bids in this auction.");
   await desk.getByLabel("Lot", { exact: true }).fill("north");

@@ -84,6 +84,7 @@ export function auctionApi(auction: Hex) {
   const at = (action: string, force = false) => `auctions/${auction}/${action}?force=${force}`;
   return {
     lots: () => call<string[]>(at("lots")),
+    end: () => call<Auction>(at("end")),
     bids: () => call<OwnBid[]>(at("bids")),
     previewTyped: (typed: object, force: boolean) => call<Preview>(at("preview", force), typed),
     previewFile: (file: File, force: boolean) =>

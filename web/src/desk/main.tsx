@@ -1,6 +1,6 @@
 import "./desk.css";
 import { render } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useCallback, useEffect, useState } from "preact/hooks";
 import { date, message, money, span, toMs } from "../ui/format.ts";
 import { useClockMs, usePoll } from "../ui/hooks.ts";
 import { Figures, Notice } from "../ui/parts.tsx";
@@ -8,7 +8,13 @@ import { type Auction, auctionApi, cents, type Overview, overview } from "./api.
 import { Bids, Winnings } from "./bids.tsx";
 import { Placing } from "./placing.tsx";
 
-const REFRESH_MS = 2_000;
+/** The bids are on this machine. */
+const BIDS_MS = 2_000;
+/** An overview takes the word of 2q - n validators, and thousands of desks may be open. */
+const OVERVIEW_MS = 60_000;
+/** Validators count a deposit as held a moment after its receipt. */
+const HELD_AFTER_MS = 2_000;
+const RETRY_MS = 5_000;
 
 type Seen = Overview & { clockAheadMs: number };
 
@@ -17,11 +23,20 @@ async function look(): Promise<Seen> {
   return { ...seen, clockAheadMs: toMs(BigInt(seen.clockNs)) - Date.now() };
 }
 
-function Countdown({ auction, clockAheadMs }: { auction: Auction; clockAheadMs: number }) {
+function Countdown({ auction, clockAheadMs, onEnd }: { auction: Auction; clockAheadMs: number; onEnd(): void }) {
   const closeNs = BigInt(auction.closeNs);
   const leftMs = toMs(closeNs) - useClockMs(clockAheadMs);
   const waiting = auction.stage === "open" && leftMs > 0 ? span(leftMs) : "Closed";
   const ended = { settled: "Settled", cancelled: "Cancelled" }[auction.stage as string];
+  const due = leftMs <= 0 && ended === undefined;
+  const awaitEnd = async () => {
+    if (due) {
+      await auctionApi(auction.id).end();
+      onEnd();
+    }
+    return due;
+  };
+  usePoll(`${auction.id} ${due}`, awaitEnd, RETRY_MS, () => true);
   return (
     <div>
       <p class="large">{ended ?? waiting}</p>
@@ -34,7 +49,7 @@ function Trading(props: { auction: Auction; changes: number; onChange(): void })
   const { auction, changes, onChange } = props;
   const api = auctionApi(auction.id);
   const open = auction.stage === "open";
-  const { value: bids, error } = usePoll(`${auction.id} ${auction.stage}`, api.bids, REFRESH_MS, () => !open, changes);
+  const { value: bids, error } = usePoll(`${auction.id} ${auction.stage}`, api.bids, BIDS_MS, () => !open, changes);
   return (
     <>
       {open && <Placing api={api} auction={auction.id} onChange={onChange} />}
@@ -63,7 +78,7 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
         <section class="card" aria-label="Auction">
           {auction ? (
             <div class="bar">
-              <Countdown auction={auction} clockAheadMs={seen.clockAheadMs} />
+              <Countdown auction={auction} clockAheadMs={seen.clockAheadMs} onEnd={onChange} />
               <select
                 aria-label="Auction"
                 value={auction.id}
@@ -97,7 +112,20 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
 
 function Desk() {
   const [changes, setChanges] = useState(0);
-  const { value: seen, error } = usePoll("overview", look, REFRESH_MS, undefined, changes);
+  const { value: seen, error } = usePoll("overview", look, OVERVIEW_MS, undefined, changes);
+  const refresh = useCallback(() => setChanges((before) => before + 1), []);
+  useEffect(() => {
+    addEventListener("focus", refresh);
+    return () => removeEventListener("focus", refresh);
+  }, [refresh]);
+  useEffect(() => {
+    const retry = error === undefined ? undefined : setTimeout(refresh, RETRY_MS);
+    return () => clearTimeout(retry);
+  }, [error, refresh]);
+  const changed = () => {
+    refresh();
+    setTimeout(refresh, HELD_AFTER_MS);
+  };
   return (
     <>
       <header>
@@ -114,7 +142,7 @@ function Desk() {
       </header>
       <main>
         {error !== undefined && <Notice tone="bad">{message(error)}</Notice>}
-        {seen && <Account seen={seen} changes={changes} onChange={() => setChanges((before) => before + 1)} />}
+        {seen && <Account seen={seen} changes={changes} onChange={changed} />}
       </main>
       <footer>Bids are sealed on this machine, and each receipt is verified against your cluster file.</footer>
     </>

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { number } from "./format.ts";
 
-/** Laying out every row is most of what a long table costs. */
+/** An auction may have 50,000 lots, and the page must not lay them all out. */
 const PAGE_ROWS = 50;
 const FEWEST_TO_SEARCH = 10;
 

@@ -15,8 +15,10 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What the page can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
 final class Desk {
@@ -48,6 +50,9 @@ final class Desk {
 
     private final Client client;
     private final Trader trader;
+    /** As last heard, so that listing or placing bids does not first ask 2q - n validators for the stage. */
+    private final Map<Digest, AuctionInfo> known = new ConcurrentHashMap<>();
+
     private volatile Sending sending = Sending.NOTHING;
 
     Desk(Client client, Trader trader) {
@@ -59,6 +64,7 @@ final class Desk {
         CompletableFuture<List<AuctionInfo>> asked = client.reader().auctions();
         Balance balance = trader.account().balance();
         List<AuctionInfo> auctions = Futures.await(asked);
+        auctions.forEach(auction -> known.put(auction.id(), auction));
         return new Overview(
                 trader.name(),
                 balance.suspended(),
@@ -68,6 +74,11 @@ final class Desk {
                 Futures.await(client.reader().clockNs()),
                 auctions,
                 Board.address(client.cluster(), 1));
+    }
+
+    /** Throws if the auction does not end soon, and the page then asks again. */
+    AuctionInfo end(Digest auction) {
+        return Futures.await(client.reader().end(auction));
     }
 
     Sending sending() {
@@ -117,7 +128,8 @@ final class Desk {
     }
 
     private Bids bids(Digest auction) {
-        return trader.bids(Futures.await(client.reader().auction(auction.toString())));
+        return trader.bids(known.computeIfAbsent(
+                auction, id -> Futures.await(client.reader().auction(id.toString()))));
     }
 
     private static Optional<Money> unlessBlank(String typed) {

@@ -58,6 +58,7 @@ final class DeskServer implements AutoCloseable {
         serve(router.get("/api/overview"), _ -> desk.overview());
         serve(router.get("/api/sending"), _ -> desk.sending());
         serve(router.get(AUCTION + "lots"), http -> desk.lots(auction(http)));
+        serve(router.get(AUCTION + "end"), http -> desk.end(auction(http)));
         serve(router.get(AUCTION + "bids"), http -> desk.ownBids(auction(http)));
         serve(
                 router.post(AUCTION + "preview"),
