@@ -1,0 +1,42 @@
+# Forty thousand readers at the close
+
+A trader has bid on about 38 lots and wants their results, verified, within 5 s of publication. Nobody may slow the opening by
+asking.
+
+## What to ask for
+
+| option | per reader | measured with 40,000 readers |
+| --- | --- | --- |
+| the whole result | 2,000 lots to download and hash | not run. By its size it is several GB in all |
+| one request for each lot | 38 requests and 38 certificates | medians of 48 to 51 s, none within 5 s. One of the four reader processes timed out |
+| one request, one certificate, 38 paths | 1 request | medians of 5.1 to 7.4 s, the last at 13.4 s, 35% within 5 s |
+
+Both runs had 21 validators, the readers and much unrelated work on one 32-core machine, at a load average of 40 to 80. They
+are one run each. The gap between the two is far beyond that noise; the absolute figures are not. The second option is still
+there as `Reader.lot`, which is right for one lot. The third is `Reader.lots`.
+
+## What the crowd cost the validators
+
+We expected a parked long poll to be nearly free. From the close until the readers had left, the validators used 225
+processor-seconds, against 33 and 50 with no crowd: over 4 ms a reader. The result was signed after 3.8 s, against 1.6 and 2.2.
+
+We have no profile of that, but the client's code shows one cause. A poll lasted 4 s, and "not yet" counted as a failure, so the
+reader moved to another validator and made a new TLS connection. With the result at 3.8 s and the answers later still, most of
+the crowd will have done so just when the validators were busiest, and a longer opening would repeat it every 4 s.
+
+Never moving would let a validator that lies with "not yet" hold a reader for ever. So a reader now takes turns between its
+standing connections, and replaces one at every sixth poll. One such liar costs it at most 4 s; two cost it about 24. A silent
+or dead validator is still left at once. `ReaderTest` checks the order of the polls. The crowd has not been measured again.
+
+Reading for the same mistake found two more, neither measured:
+
+- `gavel auction results --wait` waited for the auction's stage. That has no proof, so it took seven validators, and each
+  looked again every 50 ms on its core thread. For 40,000 readers that is 270,000 tasks a second on each. It now waits for one
+  lot's result, and asks for the stage only then.
+- The first desk read its funds, the clock and the auctions every 2 s, each from seven validators. It now reads them after a
+  change and once a minute, and waits for the end as above.
+
+## Still open
+
+Each open board asks its validator for a status every 2 s and downloads the whole result. A crowd of boards has not been
+measured.
