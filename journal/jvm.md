@@ -34,7 +34,7 @@ seconds of CPU for each process from its start:
 
 The core thread's time rose by a seventh. The last row saves little more in all, and leaves slower code for good.
 The curve kernel is indifferent: in JMH on a busy machine a share took 10.2 µs against 11.5, and a proof check 11.7 against
-10.4.
+10.4. `TimingLeaks` passes under these flags too, with a largest |t| of 2.3.
 
 Compiling later (thresholds about five times higher) was worse. In one noisy run on four validators it saved 5 s of
 compiling and cost 10 s in the code left slow.
