@@ -135,7 +135,7 @@ final class Delivery {
     /** It needs no credit and may dial, so after the first few each such hedge waits twice as long as the last. */
     private boolean isOverdue(Attempt attempt) {
         return System.nanoTime() - attempt.sentNs()
-                >= LIMIT_OF_PATIENCE * reputation.patienceNs() << Math.max(0, hedges - 2);
+                >= (LIMIT_OF_PATIENCE * reputation.patienceNs()) << Math.max(0, hedges - 2);
     }
 
     /** Against a validator that may be merely slow: on credit, or at the last chance if it has shown no sign of work. */
