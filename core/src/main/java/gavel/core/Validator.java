@@ -9,12 +9,13 @@ import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
+import gavel.core.message.RefillMessage;
 import gavel.core.message.ResultMessage;
 import gavel.core.message.TallyMessage;
-import gavel.core.opening.Opening;
 import gavel.core.opening.Shares;
 import gavel.core.recovery.Memory;
 import gavel.core.recovery.Recovery;
+import gavel.core.refill.Refill;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
 import gavel.crypto.sign.SigningKey;
@@ -24,7 +25,6 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -43,14 +43,12 @@ import org.jspecify.annotations.Nullable;
 public final class Validator {
     public static final int MAX_REQUEST_ENTRIES = Limits.ENTRIES_PER_REQUEST;
 
-    /** The ended auctions that the administrator has moved out of the store, and that must not be copied back. */
-    public static final Table<Boolean> ARCHIVED = new Table<>("archived", Boolean.class);
-
     private final Self self;
     private final Results results;
     private final Shares shares;
     private final ResultCopier copier;
     private final ControlLog log;
+    private final Refill refill;
     private final Recovery recovery;
     private final BatchServer batchServer;
     private final AuctionRun.Shared shared;
@@ -59,7 +57,6 @@ public final class Validator {
     /** The peers' memories, from when they are heard until the log has caught up enough to make sense of them. */
     private @Nullable Map<Integer, Memory> inheritance;
 
-    private int endedSeen;
     private boolean refilled;
 
     /** Loads what the store holds. Nothing is sent before {@link #start}. */
@@ -69,6 +66,7 @@ public final class Validator {
         this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
         this.log = new ControlLog(self, this::followLedger);
+        this.refill = new Refill(self, share, log, copier, runs::containsKey);
         this.recovery = new Recovery(self, this::memoryFor, this::onHeard);
         this.batchServer = new BatchServer(self);
         this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::heldCents);
@@ -103,11 +101,12 @@ public final class Validator {
     }
 
     /**
-     * Whether this process has yet to fetch all that it may once have held: blocks, batches, results and rows. It is true
-     * after every start, since the disk may be an old one. Until it is false, no further disk should be replaced.
+     * Whether this process has yet to fetch all that it may once have held: blocks, the log, batches, openings,
+     * results and rows. It is true after every start, since the disk may be an old one, and while it copies an auction
+     * that settled without it. Until it is false, no further disk should be replaced.
      */
     public boolean refilling() {
-        return !refilled;
+        return !refilled || !refill.isIdle();
     }
 
     public void onMessage(Peer from, Message message) {
@@ -119,15 +118,18 @@ public final class Validator {
         switch (message) {
             case LogMessage it -> log.onMessage(from, it);
             case OpeningMessage it ->
-                run(it.auction()).ifPresentOrElse(run -> run.onMessage(from, it), () -> Opening.serve(self, from, it));
+                run(it.auction()).ifPresentOrElse(run -> run.onMessage(from, it), () -> refill.onMessage(from, it));
             case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
             case ResultMessage it -> copier.onMessage(from, it);
             case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it.wallNs(), it.active());
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
             case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
+            case RefillMessage it when neighbour -> refill.onMessage(sender, it);
+            case LaneMessage.Batches it
+            when neighbour && !runs.containsKey(it.auction()) -> refill.onBatches(sender, it);
             case LaneMessage it
             when neighbour && self.active() -> run(it.auction()).ifPresent(run -> run.onMessage(sender, it));
-            case Message.Heartbeat _, RecoveryMessage _, LaneMessage _ -> {}
+            case Message.Heartbeat _, RecoveryMessage _, RefillMessage _, LaneMessage _ -> {}
         }
     }
 
@@ -183,6 +185,7 @@ public final class Validator {
     private boolean beat() {
         self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active()));
         retireRuns();
+        refill.tick();
         // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.
         if (self.active()
                 && recovery.refilling()
@@ -192,7 +195,8 @@ public final class Validator {
         refilled |= self.active()
                 && !recovery.refilling()
                 && log.isRefilled()
-                && copier.isIdle()
+                && log.holdsHistory()
+                && refill.isIdle()
                 && runs.values().stream().allMatch(AuctionRun::isRefilled);
         return true;
     }
@@ -219,21 +223,9 @@ public final class Validator {
             if (run.isSettled() ? run.isSpent() : ledger.auction(auction).isEmpty()) {
                 runs.remove(auction);
                 run.stop();
-                ledger.ended(auction).ifPresent(this::copyIfMissing);
             }
         }
-        List<Ended> ended = ledger.ended();
-        for (; endedSeen < ended.size(); endedSeen++) {
-            copyIfMissing(ended.get(endedSeen));
-        }
-    }
-
-    private void copyIfMissing(Ended ended) {
-        if (ended.stage() == Stage.SETTLED
-                && !runs.containsKey(ended.id())
-                && ARCHIVED.get(self.store(), ended.id()).isEmpty()) {
-            copier.want(ended.id());
-        }
+        refill.follow();
     }
 
     private Memory memoryFor(int validator) {

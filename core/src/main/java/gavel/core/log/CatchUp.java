@@ -132,6 +132,10 @@ final class CatchUp {
         serve(from, () -> answer(fetch, base));
     }
 
+    void onFetchHistory(Peer from, LogMessage.FetchHistory fetch) {
+        serve(from, () -> page(fetch.from(), Blocks.MAX));
+    }
+
     void onFetchPage(Peer from, LogMessage.FetchPage fetch) {
         serve(
                 from,
@@ -155,7 +159,11 @@ final class CatchUp {
         if (offer.isPresent()) {
             return Optional.of(new LogMessage.OfferSnapshot(offer.get()));
         }
-        List<Block> blocks = archive.blocks(from, fetch.orSnapshot() ? Blocks.MAX : 1, PAGE_BYTES);
+        return page(from, fetch.orSnapshot() ? Blocks.MAX : 1);
+    }
+
+    private Optional<LogMessage> page(long from, int most) {
+        List<Block> blocks = archive.blocks(from, most, PAGE_BYTES);
         return blocks.isEmpty() ? Optional.empty() : Optional.of(new Blocks(blocks));
     }
 

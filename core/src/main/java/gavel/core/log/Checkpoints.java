@@ -11,10 +11,13 @@ import gavel.protocol.quorum.Ballot;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
 import gavel.wire.Digest;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Writes the ledger's checkpoints and gets each one certified. That happens beside the log and on a worker, so that
@@ -22,7 +25,7 @@ import java.util.TreeMap;
  * promises nothing and needs no fsync.
  */
 final class Checkpoints {
-    /** Only a process that is catching up has more than one waiting, and it needs only the latest. */
+    /** Only a process that is catching up has more than one waiting, and {@link Backfill} returns to the rest. */
     private static final int MAX_WAITING = 4;
 
     private record Encoded(Checkpoint checkpoint, List<byte[]> pages) {}
@@ -30,6 +33,7 @@ final class Checkpoints {
     private final Self self;
     private final LogArchive archive;
     private final NavigableMap<Long, Ballot> waiting = new TreeMap<>();
+    private final Set<Long> encoding = new HashSet<>();
     private final Timing.Pace resend;
 
     Checkpoints(Self self, LogArchive archive) {
@@ -45,7 +49,23 @@ final class Checkpoints {
         }
         Snapshot snapshot = chain.ledger().snapshot();
         Digest block = chain.tip();
+        encoding.add(chain.height());
         self.host().work(Host.Priority.BACKGROUND, () -> encode(snapshot, block), this::store);
+    }
+
+    /** Takes up an old checkpoint that has no certificate here. A worker calls {@code chain}, if it is needed. */
+    void remake(long height, Supplier<Chain> chain) {
+        if (isUnderWay(height)) {
+            return;
+        }
+        archive.computed(height).ifPresentOrElse(this::await, () -> {
+            encoding.add(height);
+            self.host().work(Host.Priority.BACKGROUND, () -> encode(chain.get()), this::store);
+        });
+    }
+
+    boolean isUnderWay(long height) {
+        return encoding.contains(height) || waiting.containsKey(height);
     }
 
     void tick() {
@@ -73,6 +93,10 @@ final class Checkpoints {
         }
     }
 
+    private static Encoded encode(Chain chain) {
+        return encode(chain.ledger().snapshot(), chain.tip());
+    }
+
     private static Encoded encode(Snapshot snapshot, Digest block) {
         List<byte[]> pages = snapshot.pages();
         return new Encoded(Checkpoint.of(snapshot, block, pages), pages);
@@ -81,11 +105,16 @@ final class Checkpoints {
     private void store(Encoded encoded) {
         Checkpoint checkpoint = encoded.checkpoint();
         archive.put(checkpoint, encoded.pages());
+        encoding.remove(checkpoint.height());
+        await(checkpoint);
+    }
+
+    private void await(Checkpoint checkpoint) {
         Ballot ballot = new Ballot(self.cluster(), 0, checkpoint.statement());
-        waiting.put(checkpoint.height(), ballot);
-        if (waiting.size() > MAX_WAITING) {
+        if (waiting.size() >= MAX_WAITING) {
             waiting.pollFirstEntry();
         }
+        waiting.put(checkpoint.height(), ballot);
         vouch(checkpoint.height(), ballot);
     }
 

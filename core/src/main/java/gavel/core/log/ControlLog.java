@@ -6,6 +6,7 @@ import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Bar;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.log.Block;
@@ -31,6 +32,7 @@ public final class ControlLog {
     private final Links links;
     private final CatchUp catchUp;
     private final SnapshotJoin join;
+    private final Backfill backfill;
     private final Pool pool;
     private final OrderDesk orders;
     private final Optional<Agreement> agreement;
@@ -53,6 +55,7 @@ public final class ControlLog {
         this.links = new Links(self, replica, proofs);
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
         this.join = new SnapshotJoin(self, replica, this::joined);
+        this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints);
         this.pool = new Pool(self, replica.ledger(), this::leader, this::advanceSoon);
         this.orders = new OrderDesk(self, replica.ledger(), archive, pool);
         this.agreement = self.shard() == 0
@@ -68,6 +71,16 @@ public final class ControlLog {
 
     public LogArchive archive() {
         return archive;
+    }
+
+    /** Whether the archive has the log up to this auction's end. After a jump to a snapshot, that takes a while. */
+    public boolean holdsHistory(Ended auction) {
+        return backfill.holds(auction);
+    }
+
+    /** Whether that is so for every ended auction. */
+    public boolean holdsHistory() {
+        return backfill.isIdle();
     }
 
     /** The present view or, outside the first shard, that of the latest block. */
@@ -145,7 +158,11 @@ public final class ControlLog {
                 }
             }
             case LogMessage.FetchBlocks fetch -> catchUp.onFetch(from, fetch);
-            case LogMessage.Blocks blocks -> catchUp.onBlocks(from, blocks);
+            case LogMessage.FetchHistory fetch -> catchUp.onFetchHistory(from, fetch);
+            case LogMessage.Blocks blocks -> {
+                catchUp.onBlocks(from, blocks);
+                backfill.onBlocks(from, blocks.blocks());
+            }
             case LogMessage.OfferSnapshot(CertifiedCheckpoint offer) -> {
                 join.onOffer(from, offer);
                 if (!join.downloading()) {
@@ -172,6 +189,7 @@ public final class ControlLog {
         join.tick();
         pool.tick();
         checkpoints.tick();
+        backfill.advance();
         return true;
     }
 

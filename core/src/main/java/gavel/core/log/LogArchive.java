@@ -7,9 +7,13 @@ import gavel.protocol.Listing;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
+import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
 import gavel.protocol.log.Chain;
 import gavel.protocol.log.Commit;
@@ -22,7 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The log on disk: every block and checkpoint since this disk joined. Reads are safe from any thread. */
+/** The log on disk: every block and checkpoint, once {@link Backfill} is through. Reads are safe from any thread. */
 public final class LogArchive {
     private static final Table<Commit> COMMITS = new Table<>("log-commit", Commit.class);
     private static final Table<Body> BODIES = new Table<>("log-body", Body.class);
@@ -97,6 +101,16 @@ public final class LogArchive {
         return chain.ledger();
     }
 
+    /** The chain as it stood when an auction ended. This disk must hold that auction's base and blocks. */
+    public Chain recall(Cluster cluster, Ended auction) {
+        Chain chain = new Chain(cluster);
+        computed(auction.base()).ifPresent(base -> chain.restore(base, Snapshot.of(pages(base))));
+        while (chain.height() < auction.endedAt()) {
+            chain.apply(block(chain.height() + 1).orElseThrow());
+        }
+        return chain;
+    }
+
     /** Takes a new chain to the base, if there is one, and then through every later block. */
     void replay(Chain chain, Runnable atBase, Runnable afterBlock) {
         computed(base()).ifPresent(checkpoint -> {
@@ -129,6 +143,15 @@ public final class LogArchive {
     }
 
     void put(Block block) {
+        if (block.body().order().map(Order::instruction).orElse(null) instanceof Instruction.ListAuction terms
+                && block.commit()
+                                .header()
+                                .decision()
+                                .map(BlockHeader.Decision::outcome)
+                                .orElse(null)
+                        instanceof Outcome.Listed(Digest auction)) {
+            put(auction, terms.listing());
+        }
         BODIES.put(store, block.body(), block.height());
         COMMITS.put(store, block.commit(), block.height());
     }

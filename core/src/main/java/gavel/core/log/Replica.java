@@ -1,7 +1,6 @@
 package gavel.core.log;
 
 import gavel.core.Self;
-import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
@@ -47,11 +46,6 @@ final class Replica {
     /** Applies the next block, which has been verified. */
     void apply(Block block) {
         chain.apply(block);
-        for (Auction auction : ledger().unsettled()) {
-            if (auction.listedAt() == height()) {
-                archive.put(auction.id(), auction.listing());
-            }
-        }
         archive.put(block);
         applied();
     }

@@ -116,6 +116,10 @@ public sealed interface LogMessage extends Message {
     @Tag(64)
     record Vouched(long height, Certificate certificate) implements LogMessage {}
 
+    /** Asks for old blocks from a height on, for a process that has jumped over them. */
+    @Tag(65)
+    record FetchHistory(long from) implements LogMessage {}
+
     private static boolean large(Body body) {
         return body.commands().stream().anyMatch(LogMessage::large);
     }

@@ -4,7 +4,7 @@ import gavel.wire.Tag;
 
 /**
  * What one process sends another. Tags: 1-19 recovery, 20-49 lanes and the close, 50-89 the log, 90-129 opening,
- * 130-159 tallies. Any field may be a lie, so a handler checks every index and size before it uses it.
+ * 130-159 tallies, 160-169 refilling. Any field may be a lie, so a handler checks every index and size before it uses it.
  */
 public sealed interface Message
         permits Message.Heartbeat,
@@ -13,7 +13,8 @@ public sealed interface Message
                 LaneMessage,
                 LogMessage,
                 TallyMessage,
-                ResultMessage {
+                ResultMessage,
+                RefillMessage {
     /** No encoded message is longer. */
     int MAX_BYTES = 32 << 20;
 

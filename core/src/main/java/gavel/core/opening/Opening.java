@@ -3,6 +3,7 @@ package gavel.core.opening;
 import gavel.core.Host.Priority;
 import gavel.core.Peer;
 import gavel.core.Self;
+import gavel.core.Store;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
@@ -16,6 +17,7 @@ import gavel.core.message.OpeningMessage.WantRelease;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
@@ -84,6 +86,11 @@ public final class Opening {
         unlocker = new Unlocker(parts, auction, submit);
         releaser = new Releaser(parts, auction, this::onBlindsOpen);
         unblinder = new Unblinder(parts, this::progress);
+    }
+
+    /** Whether the store has a whole opening of the auction, with the batches under it. */
+    public static boolean isStored(Store store, Digest auction) {
+        return Tables.FINISHED.get(store, auction).isPresent();
     }
 
     /** Answers from the store, for an auction that has left memory. */
@@ -163,7 +170,7 @@ public final class Opening {
     private Priority priority() {
         boolean closed = parts.turns().hurried()
                 || self.host().wallNs() >= auction.listing().closeNs();
-        return closed ? Priority.NORMAL : Priority.BACKGROUND;
+        return closed && auction.stage() != Stage.SETTLED ? Priority.NORMAL : Priority.BACKGROUND;
     }
 
     private void onBlindsOpen(OpenBlinds open) {

@@ -63,6 +63,9 @@ public final class ResultCopier {
     /** At most one entry for each settled auction. The first is being copied. */
     private final LinkedHashSet<Digest> wanted = new LinkedHashSet<>();
 
+    /** Those of {@link #wanted} of which the result alone will do. */
+    private final Set<Digest> rowless = new HashSet<>();
+
     /** Each peer gets one answer at a time. */
     private final Set<Peer> serving = new HashSet<>();
 
@@ -77,6 +80,13 @@ public final class ResultCopier {
     public void want(Digest auction) {
         if (!results.isStored(auction) && !results.hasRows(auction) && wanted.add(auction) && wanted.size() == 1) {
             startNext();
+        }
+    }
+
+    /** Settles for the result of a wanted auction, because its rows are in archives. */
+    public void forgoRows(Digest auction) {
+        if (wanted.contains(auction)) {
+            rowless.add(auction);
         }
     }
 
@@ -117,6 +127,10 @@ public final class ResultCopier {
     }
 
     private void ask(Copy copy, Peer peer) {
+        if (rowless.contains(copy.auction) && results.published(copy.auction).isPresent()) {
+            self.host().after(Duration.ZERO, () -> finish(copy));
+            return;
+        }
         Request sent = new Request(copy, peer);
         request = sent;
         self.send(
@@ -205,13 +219,18 @@ public final class ResultCopier {
                 },
                 () -> {
                     if (complete) {
-                        wanted.remove(copy.auction);
-                        results.announce(copy.auction);
-                        startNext();
+                        finish(copy);
                     } else {
                         ask(copy, from);
                     }
                 });
+    }
+
+    private void finish(Copy copy) {
+        wanted.remove(copy.auction);
+        rowless.remove(copy.auction);
+        results.announce(copy.auction);
+        startNext();
     }
 
     private static StoredRows.Put put(StoredRows.Writer writer, ProvedPage proved) {

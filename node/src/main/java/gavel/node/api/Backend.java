@@ -1,6 +1,7 @@
 package gavel.node.api;
 
 import gavel.core.Validator;
+import gavel.core.refill.Refill;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ledger;
 import gavel.wire.Digest;
@@ -84,7 +85,7 @@ final class Backend implements AutoCloseable {
     /** The same for a read of an auction's bids, shares or rows, which the administrator may have moved away. */
     void slowly(Request request, Digest auction, Runnable step) {
         slowly(request, () -> {
-            if (Validator.ARCHIVED.get(validator.self().store(), auction).isPresent()) {
+            if (Refill.ARCHIVED.get(validator.self().store(), auction).isPresent()) {
                 throw new Problem(Problem.Kind.ARCHIVED, "its bids are archived; an administrator can bring them back");
             }
             step.run();

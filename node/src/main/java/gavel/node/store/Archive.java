@@ -1,7 +1,7 @@
 package gavel.node.store;
 
 import gavel.core.Table;
-import gavel.core.Validator;
+import gavel.core.refill.Refill;
 import gavel.node.store.Database.Change;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
@@ -39,7 +39,7 @@ import java.util.zip.ZipOutputStream;
 public final class Archive {
     private static final FileFormat<Manifest> MANIFEST = new FileFormat<>("archive", 1, Manifest.class, false);
     private static final String MANIFEST_ENTRY = "manifest.json";
-    private static final Set<String> STAYING = Set.of("log-listing", "result", Validator.ARCHIVED.name());
+    private static final Set<String> STAYING = Set.of("log-listing", "result", Refill.ARCHIVED.name());
     /** Names the auction that is half way back, if any. */
     private static final byte[] RETURNING_KEY = "returning".getBytes(StandardCharsets.US_ASCII);
 
@@ -57,7 +57,7 @@ public final class Archive {
     }
 
     public boolean holds(Digest auction) {
-        return database.get(Validator.ARCHIVED.key(auction)).isPresent();
+        return database.get(Refill.ARCHIVED.key(auction)).isPresent();
     }
 
     /** Deletes nothing until the file is durable and has been read back. */
@@ -78,7 +78,7 @@ public final class Archive {
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.sync(DurableFiles.parent(file));
             List<Change> changes = deletions(auction);
-            changes.add(new Database.Put(Validator.ARCHIVED.key(auction), Wire.encode(true)));
+            changes.add(new Database.Put(Refill.ARCHIVED.key(auction), Wire.encode(true)));
             database.write(changes, true);
             return manifest;
         } finally {
@@ -108,7 +108,9 @@ public final class Archive {
                 bytes[0] = 0;
             }
         });
-        changes.add(new Database.Delete(Validator.ARCHIVED.key(manifest.auction())));
+        changes.add(new Database.Delete(Refill.ARCHIVED.key(manifest.auction())));
+        // It may have been archived before it was whole.
+        changes.add(new Database.Delete(Refill.CHECKED.key()));
         changes.add(new Database.Delete(RETURNING_KEY));
         database.write(changes, true);
         return manifest;

@@ -8,9 +8,12 @@ import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
@@ -35,7 +38,8 @@ public final class Ledger {
     private final Succession succession;
     private final OrderMemory orders = new OrderMemory();
     private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
-    private final SequencedMap<Digest, Ended> ended = new LinkedHashMap<>();
+    private final Map<Digest, Ended> ended = new HashMap<>();
+    private final List<Ended> endedInOrder = new ArrayList<>();
     private long height;
     private long checkpointHeight;
     private @Nullable Auction lastSettled;
@@ -73,7 +77,16 @@ public final class Ledger {
 
     /** In the order in which they ended. */
     public List<Ended> ended() {
-        return List.copyOf(ended.values());
+        return List.copyOf(endedInOrder);
+    }
+
+    /** By its place in that order, from 0. */
+    public Ended ended(int place) {
+        return endedInOrder.get(place);
+    }
+
+    public int endedCount() {
+        return endedInOrder.size();
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */
@@ -310,7 +323,9 @@ public final class Ledger {
     }
 
     private void record(Ended end) {
-        ended.put(end.id(), end);
+        if (ended.put(end.id(), end) == null) {
+            endedInOrder.add(end);
+        }
         Auction auction = unsettled.remove(end.id());
         if (auction != null) {
             auction.end(end);

@@ -1,5 +1,8 @@
 package gavel.rehearsal.sim;
 
+import gavel.core.opening.Opening;
+import gavel.core.log.ControlLog;
+import gavel.wire.Digest;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
@@ -213,10 +216,17 @@ public final class Simulation {
             return Optional.of(" is behind the log");
         }
         return witness.auctions().stream()
-                .filter(auction -> auction.isSettled()
-                        && !validator.results().hasRows(auction.sale().id()))
-                .map(auction -> " does not serve the result and rows of " + auction.sale())
+                .filter(auction -> auction.isSettled() && !canExport(validator, auction.sale().id()))
+                .map(auction -> " does not serve the result, rows and export of " + auction.sale())
                 .findFirst();
+    }
+
+    private static boolean canExport(Validator validator, Digest auction) {
+        ControlLog log = validator.log();
+        return validator.results().hasRows(auction)
+                && Opening.isStored(validator.self().store(), auction)
+                && log.archive().listing(auction).isPresent()
+                && log.ledger().ended(auction).flatMap(log.archive()::history).isPresent();
     }
 
     private void require(long fromNs, Supplier<Optional<String>> shortfall) {

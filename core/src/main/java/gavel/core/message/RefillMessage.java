@@ -1,0 +1,14 @@
+package gavel.core.message;
+
+import gavel.wire.Digest;
+import gavel.wire.Tag;
+
+/** How a process learns that a settled auction which it lacks has gone to its peers' archives. */
+public sealed interface RefillMessage extends Message {
+    /** Only a process that has archived the auction answers. */
+    @Tag(160)
+    record Lacks(Digest auction) implements RefillMessage {}
+
+    @Tag(161)
+    record Archived(Digest auction) implements RefillMessage {}
+}

@@ -1,0 +1,233 @@
+package gavel.core.refill;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.Table;
+import gavel.core.log.ControlLog;
+import gavel.core.log.LogArchive;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.OpeningMessage;
+import gavel.core.message.RefillMessage;
+import gavel.core.opening.Opening;
+import gavel.core.tally.ResultCopier;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees to it that this process holds all that an export needs of every settled auction, unless that is archived. The
+ * log fills its own gaps, the {@link ResultCopier} brings results and rows, and a {@link Reopening} the rest. One
+ * auction is reopened at a time, so this takes the memory of one more auction at most.
+ */
+public final class Refill {
+    /** The ended auctions that have left the store for an archive, and that must not be copied back. */
+    public static final Table<Boolean> ARCHIVED = new Table<>("archived", Boolean.class);
+
+    /** How many of the ended auctions, from the first on, need no look at a start. */
+    public static final Table<Integer> CHECKED = new Table<>("refill-checked", Integer.class);
+
+    private static final long PATIENCE_NS = Duration.ofSeconds(10).toNanos();
+
+    /** The work on one auction. */
+    private static final class Turn {
+        final Ended ended;
+        final BitSet archivedBy = new BitSet();
+        boolean recalled;
+
+        @Nullable
+        Reopening reopening;
+
+        Turn(Ended ended) {
+            this.ended = ended;
+        }
+    }
+
+    private final Self self;
+    private final KeyShare share;
+    private final ControlLog log;
+    private final ResultCopier copier;
+    private final Predicate<Digest> running;
+
+    // Between them, these hold each settled auction once at most.
+    private final List<Ended> lingering = new ArrayList<>();
+    private final Deque<Ended> lacking = new ArrayDeque<>();
+    private @Nullable Turn turn;
+
+    private int seen;
+    private int checked;
+
+    /** @param running whether an auction is still in memory, where it may yet finish by itself */
+    public Refill(Self self, KeyShare share, ControlLog log, ResultCopier copier, Predicate<Digest> running) {
+        this.self = self;
+        this.share = share;
+        this.log = log;
+        this.copier = copier;
+        this.running = running;
+        this.checked = CHECKED.get(self.store()).orElse(0);
+        this.seen = checked;
+    }
+
+    /** Whether nothing is known to be missing of the auctions that have left memory. */
+    public boolean isIdle() {
+        return turn == null && lacking.isEmpty() && copier.isIdle();
+    }
+
+    /** Looks at the auctions that have settled or left memory since the last call. */
+    public void follow() {
+        for (; seen < log.ledger().endedCount(); seen++) {
+            Ended ended = log.ledger().ended(seen);
+            if (ended.stage() == Stage.SETTLED) {
+                lingering.add(ended);
+            }
+        }
+        lingering.stream().filter(this::isGone).forEach(this::examine);
+        lingering.removeIf(this::isGone);
+    }
+
+    /** Called a few times a second. */
+    public void tick() {
+        follow();
+        if (turn != null) {
+            step(turn);
+        } else if (self.active()) {
+            begin();
+        }
+        if (checked < seen && lingering.isEmpty() && isIdle()) {
+            checked = seen;
+            CHECKED.put(self.store(), checked);
+        }
+    }
+
+    public void onMessage(int sender, RefillMessage message) {
+        switch (message) {
+            case RefillMessage.Lacks(Digest auction) -> {
+                if (isArchived(auction)) {
+                    self.send(sender, new RefillMessage.Archived(auction));
+                }
+            }
+            case RefillMessage.Archived(Digest auction) ->
+                turn(auction).ifPresent(current -> {
+                    current.archivedBy.set(sender);
+                    if (current.archivedBy.cardinality() >= self.cluster().quorum() - 1) {
+                        leaveToArchives(current);
+                    }
+                });
+        }
+    }
+
+    /** For an auction that has no run in memory. */
+    public void onMessage(Peer from, OpeningMessage message) {
+        reopening(message.auction())
+                .ifPresentOrElse(open -> open.onMessage(from, message), () -> Opening.serve(self, from, message));
+    }
+
+    /** For an auction that has no run in memory. */
+    public void onBatches(int sender, LaneMessage.Batches batches) {
+        reopening(batches.auction()).ifPresent(open -> open.onBatches(sender, batches));
+    }
+
+    private boolean isGone(Ended ended) {
+        return !running.test(ended.id());
+    }
+
+    private void examine(Ended ended) {
+        boolean archived = isArchived(ended.id());
+        copier.want(ended.id());
+        if (archived) {
+            copier.forgoRows(ended.id());
+        } else if (!Opening.isStored(self.store(), ended.id())) {
+            lacking.add(ended);
+        }
+    }
+
+    /** The first step comes a tick later, by when the peers have said whether they archived it. */
+    private void begin() {
+        Ended next = lacking.poll();
+        if (next != null) {
+            turn = new Turn(next);
+            self.broadcast(new RefillMessage.Lacks(next.id()));
+        }
+    }
+
+    private void step(Turn current) {
+        Reopening reopening = current.reopening;
+        if (Opening.isStored(self.store(), current.ended.id())) {
+            end(current);
+        } else if (reopening != null && reopening.starvedNs() > PATIENCE_NS) {
+            giveWay(current);
+        } else {
+            self.broadcast(new RefillMessage.Lacks(current.ended.id()));
+            if (reopening != null) {
+                reopening.tick();
+            } else if (!current.recalled && log.holdsHistory(current.ended)) {
+                recall(current);
+            }
+        }
+    }
+
+    private void recall(Turn current) {
+        current.recalled = true;
+        LogArchive archive = log.archive();
+        Cluster cluster = self.cluster();
+        self.host()
+                .work(
+                        Host.Priority.BACKGROUND,
+                        () -> archive.recall(cluster, current.ended)
+                                .ledger()
+                                .lastSettled()
+                                .orElseThrow(),
+                        auction -> {
+                            if (current.equals(turn)) {
+                                current.reopening = new Reopening(self, share, auction);
+                            }
+                        });
+    }
+
+    /** Nobody gives its batches. Any 2q - n peers include an honest one, whose archive then has them. */
+    private void giveWay(Turn current) {
+        if (current.archivedBy.cardinality() >= self.cluster().overlap()) {
+            leaveToArchives(current);
+        } else {
+            lacking.add(current.ended);
+            end(current);
+        }
+    }
+
+    private void leaveToArchives(Turn current) {
+        ARCHIVED.put(self.store(), true, current.ended.id());
+        copier.forgoRows(current.ended.id());
+        end(current);
+    }
+
+    private void end(Turn current) {
+        if (current.reopening != null) {
+            current.reopening.stop();
+        }
+        turn = null;
+        begin();
+    }
+
+    private boolean isArchived(Digest auction) {
+        return ARCHIVED.get(self.store(), auction).isPresent();
+    }
+
+    private Optional<Turn> turn(Digest auction) {
+        return Optional.ofNullable(turn).filter(current -> current.ended.id().equals(auction));
+    }
+
+    private Optional<Reopening> reopening(Digest auction) {
+        return turn(auction).map(current -> current.reopening);
+    }
+}

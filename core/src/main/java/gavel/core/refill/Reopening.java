@@ -1,0 +1,56 @@
+package gavel.core.refill;
+
+import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.lane.Lanes;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.OpeningMessage;
+import gavel.core.opening.Opening;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.protocol.ledger.Auction;
+
+/**
+ * Opens a settled auction again, as a process does that is late for it. That fetches, verifies and stores its batches,
+ * combinations and blinds by the same code as on the day.
+ */
+final class Reopening {
+    private final Self self;
+    private final Lanes lanes;
+    private final Opening opening;
+    private long fetchedNs;
+
+    /** @param auction as the log had it at the settlement */
+    Reopening(Self self, KeyShare share, Auction auction) {
+        this.self = self;
+        this.fetchedNs = self.host().monotonicNs();
+        this.lanes = new Lanes(self, () -> auction, () -> false, _ -> 0, this::onFirm);
+        this.opening = new Opening(self, share, auction, lanes.firm(), _ -> {}, () -> {});
+        lanes.cut(auction.cut(self.shard()).orElseThrow());
+    }
+
+    void tick() {
+        lanes.tick();
+        opening.advance();
+    }
+
+    void onBatches(int sender, LaneMessage.Batches batches) {
+        lanes.onBatches(sender, batches);
+    }
+
+    void onMessage(Peer from, OpeningMessage message) {
+        opening.onMessage(from, message);
+    }
+
+    /** How long it has lacked batches and got none. */
+    long starvedNs() {
+        return lanes.firm().complete() ? 0 : self.host().monotonicNs() - fetchedNs;
+    }
+
+    void stop() {
+        opening.stop();
+    }
+
+    private void onFirm() {
+        fetchedNs = self.host().monotonicNs();
+    }
+}

@@ -1,0 +1,2 @@
+/** Gets back from peers what a process lacks of the auctions that have settled. */
+package gavel.core.refill;
