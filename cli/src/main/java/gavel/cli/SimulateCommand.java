@@ -1,8 +1,10 @@
 package gavel.cli;
 
+import gavel.protocol.Roster;
 import gavel.rehearsal.sim.Report;
 import gavel.rehearsal.sim.Simulation;
 import gavel.rehearsal.sim.Sweep;
+import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda.Detail;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -30,6 +32,10 @@ final class SimulateCommand extends Action {
     @Option(names = "--threads", paramLabel = "N", description = "Days at a time (default: one for each core).")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--shards", paramLabel = "N", description = "Give every day so many shards (default: the seed's).")
+    @Nullable
+    Integer shards;
+
     @Option(names = "--replay", paramLabel = "SEED", description = "Run this one seed, and tell its story.")
     @Nullable
     Long replay;
@@ -42,6 +48,9 @@ final class SimulateCommand extends Action {
         if (days < 1 || minutes < 1 || threads < 1) {
             throw new IllegalArgumentException("--days, --minutes and --threads must each be at least 1");
         }
+        if (shards != null && (shards < 1 || shards > Roster.MAX_SHARDS)) {
+            throw new IllegalArgumentException("--shards must be from 1 to " + Roster.MAX_SHARDS);
+        }
         if (messages && replay == null) {
             throw new IllegalArgumentException("--messages needs --replay");
         }
@@ -49,8 +58,8 @@ final class SimulateCommand extends Action {
     }
 
     private Exit replay(long seed) {
-        Report report =
-                Simulation.run(seed, messages ? Detail.MESSAGES : Detail.STORY, json() ? this::note : out()::println);
+        Report report = Simulation.run(
+                seed, this::resize, messages ? Detail.MESSAGES : Detail.STORY, json() ? this::note : out()::println);
         print(new Replayed(report.verdict(), report.counts(), report.fingerprint()), text -> {
             text.println(report.verdict());
             report.violation().map(Throwable::getCause).ifPresent(cause -> cause.printStackTrace(text));
@@ -62,13 +71,22 @@ final class SimulateCommand extends Action {
         long startNs = System.nanoTime();
         Sweep.Summary summary;
         try (ProgressBar bar = progress("days", days)) {
-            summary = Sweep.run(from, days, threads, () -> since(startNs).toMinutes() < minutes, report -> {
-                bar.step();
-                report.violation().ifPresent(_ -> note(report.verdict()));
-            });
+            summary = Sweep.run(
+                    this::quietly, from, days, threads, () -> since(startNs).toMinutes() < minutes, report -> {
+                        bar.step();
+                        report.violation().ifPresent(_ -> note(report.verdict()));
+                    });
         }
         print(summary, text -> describe(summary, since(startNs), text));
         return summary.failed() > 0 ? Exit.FAILED : Exit.OK;
+    }
+
+    private Report quietly(long seed) {
+        return Simulation.run(seed, this::resize, Detail.NOTHING, _ -> {});
+    }
+
+    private Size resize(Size drawn) {
+        return shards == null ? drawn : drawn.withShards(shards);
     }
 
     private void describe(Sweep.Summary summary, Duration took, PrintWriter text) {

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
         name = "rehearse",
         description = {
             "Replay a workload on a fresh local cluster, and check every promise.",
-            "The subcommands are the same rehearsal in parts, for separate machines."
+            "All subcommands but years are the same rehearsal in parts, for separate machines."
         },
         footer = "  gavel rehearse day --out record",
         subcommands = {
@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
             PartCommands.Load.class,
             PartCommands.Merge.class,
             PartCommands.Check.class,
+            YearsCommand.class,
             ReadersCommand.class
         })
 public final class RehearseCommand extends VerdictAction {

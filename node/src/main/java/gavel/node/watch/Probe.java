@@ -47,7 +47,7 @@ public sealed interface Probe {
         return asked.stream().map(CompletableFuture::join).toList();
     }
 
-    private static Probe ask(Cluster cluster, int validator, int shard) {
+    static Probe ask(Cluster cluster, int validator, int shard) {
         Roster.Member member = cluster.roster().member(validator);
         Roster.Endpoint endpoint = member.endpoints().get(shard);
         String address = endpoint.host() + ":" + endpoint.apiPort();

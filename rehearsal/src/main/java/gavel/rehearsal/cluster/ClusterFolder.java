@@ -27,8 +27,26 @@ public record ClusterFolder(Path dir) {
     public static ClusterFolder create(
             Path dir, int validators, int threshold, int shards, Function<Peer, Endpoint> addresses)
             throws IOException {
+        return create(dir, 1, SigningKey.generate(new SecureRandom()), validators, threshold, shards, addresses);
+    }
+
+    /** The same for the next epoch, which keeps the exchange and the size. */
+    public ClusterFolder successor(Path in, int shards, Function<Peer, Endpoint> addresses) throws IOException {
+        Roster old = roster();
+        return create(
+                in, old.epoch() + 1, exchange(), old.members().size(), cluster().quorum(), shards, addresses);
+    }
+
+    private static ClusterFolder create(
+            Path dir,
+            int epoch,
+            SigningKey exchange,
+            int validators,
+            int threshold,
+            int shards,
+            Function<Peer, Endpoint> addresses)
+            throws IOException {
         ClusterFolder folder = new ClusterFolder(Files.createDirectories(dir).toAbsolutePath());
-        SigningKey exchange = SigningKey.generate(new SecureRandom());
         KeyFile.write(folder.exchangeKeyFile(), exchange);
         List<Roster.Member> members = new ArrayList<>();
         for (int validator = 1; validator <= validators; validator++) {
@@ -36,7 +54,8 @@ public record ClusterFolder(Path dir) {
                     .member(name(validator), endpoints(validator, shards, addresses)));
         }
         ClusterFile.ROSTER.write(
-                folder.rosterFile(), new Roster("rehearsal", 1, threshold, shards, exchange.verifyingKey(), members));
+                folder.rosterFile(),
+                new Roster("rehearsal", epoch, threshold, shards, exchange.verifyingKey(), members));
         return folder;
     }
 

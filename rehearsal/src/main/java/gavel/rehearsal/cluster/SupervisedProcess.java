@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,10 @@ final class SupervisedProcess {
                         folder.config().toString(),
                         roster.toString()));
         tell(handicap);
+    }
+
+    synchronized long pid() {
+        return Objects.requireNonNull(process, "it is not running").pid();
     }
 
     /** The exit code of a process that has ended without being killed. */

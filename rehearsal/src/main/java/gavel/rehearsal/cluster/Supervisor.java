@@ -140,6 +140,13 @@ public final class Supervisor implements AutoCloseable {
         Runtime.getRuntime().removeShutdownHook(atExit);
     }
 
+    SupervisedProcess process(Peer peer) {
+        return processes.stream()
+                .filter(process -> process.folder().peer().equals(peer))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private void startAll(Mode mode) throws IOException {
         for (SupervisedProcess process : processes) {
             process.start(mode);

@@ -1,13 +1,12 @@
 package gavel.rehearsal.sim;
 
-import gavel.core.opening.Opening;
-import gavel.core.log.ControlLog;
-import gavel.wire.Digest;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
 import gavel.core.Validator;
+import gavel.core.log.ControlLog;
+import gavel.core.opening.Opening;
 import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Market;
 import gavel.rehearsal.sim.cast.Sale;
@@ -23,12 +22,14 @@ import gavel.rehearsal.sim.world.Dice;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.rehearsal.sim.world.Network;
 import gavel.rehearsal.sim.world.Weather;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * One day, wholly decided by its seed: accounts are opened, auctions close amid faults, a quorum is healed and must
@@ -55,10 +56,10 @@ public final class Simulation {
     private final Exchange exchange;
     private long recoveryNs;
 
-    private Simulation(long seed, Detail detail, Consumer<String> trace) {
+    private Simulation(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
         this.seed = seed;
         dice = new Dice(seed).fork();
-        size = Size.of(seed, dice);
+        size = resize.apply(Size.of(seed, dice));
         plot = Plot.draw(size, dice);
         keys = Keys.of(size);
         agenda = new Agenda(detail, trace);
@@ -72,12 +73,12 @@ public final class Simulation {
     }
 
     public static Report run(long seed) {
-        return run(seed, Detail.NOTHING, _ -> {});
+        return run(seed, UnaryOperator.identity(), Detail.NOTHING, _ -> {});
     }
 
     /** Tracing changes nothing that happens. */
-    public static Report run(long seed, Detail detail, Consumer<String> trace) {
-        Simulation day = new Simulation(seed, detail, trace);
+    public static Report run(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
+        Simulation day = new Simulation(seed, resize, detail, trace);
         try {
             day.live();
             return day.report(Optional.empty());
@@ -216,7 +217,8 @@ public final class Simulation {
             return Optional.of(" is behind the log");
         }
         return witness.auctions().stream()
-                .filter(auction -> auction.isSettled() && !canExport(validator, auction.sale().id()))
+                .filter(auction -> auction.isSettled()
+                        && !canExport(validator, auction.sale().id()))
                 .map(auction -> " does not serve the result, rows and export of " + auction.sale())
                 .findFirst();
     }

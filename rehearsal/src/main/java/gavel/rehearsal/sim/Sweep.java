@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Runs a range of seeds on many threads. The seeds that it gets through are always the first of the range. */
 public final class Sweep {
@@ -48,14 +49,20 @@ public final class Sweep {
      * @param goOn asked before each day
      * @param onDay called for one day at a time
      */
-    public static Summary run(long firstSeed, long days, int threads, BooleanSupplier goOn, Consumer<Report> onDay)
+    public static Summary run(
+            LongFunction<Report> simulate,
+            long firstSeed,
+            long days,
+            int threads,
+            BooleanSupplier goOn,
+            Consumer<Report> onDay)
             throws InterruptedException {
         Group.warmUp();
         Sweep sweep = new Sweep();
         AtomicLong started = new AtomicLong();
         Callable<Boolean> worker = () -> {
             for (long day; goOn.getAsBoolean() && (day = started.getAndIncrement()) < days; ) {
-                sweep.add(Simulation.run(firstSeed + day), onDay);
+                sweep.add(simulate.apply(firstSeed + day), onDay);
             }
             return true;
         };

@@ -12,7 +12,8 @@ class SimulationTest {
 
     @Test
     void everyInvariantHoldsOnTheFirstDays() throws InterruptedException {
-        Sweep.Summary summary = Sweep.run(1, DAYS, Runtime.getRuntime().availableProcessors(), () -> true, _ -> {});
+        Sweep.Summary summary =
+                Sweep.run(Simulation::run, 1, DAYS, Runtime.getRuntime().availableProcessors(), () -> true, _ -> {});
 
         assertThat(summary.failures()).isEmpty();
         assertThat(summary.daysBySize()).containsEntry("14 of 21", 2L).hasSizeGreaterThan(4);
@@ -30,7 +31,8 @@ class SimulationTest {
         for (long seed = 2; seed <= 5; seed++) {
             List<String> trace = new ArrayList<>();
 
-            assertThat(Simulation.run(seed, Detail.MESSAGES, trace::add)).isEqualTo(Simulation.run(seed));
+            assertThat(Simulation.run(seed, size -> size, Detail.MESSAGES, trace::add))
+                    .isEqualTo(Simulation.run(seed));
             assertThat(trace)
                     .anyMatch(line -> line.contains("FAULT"))
                     .anyMatch(line -> line.contains(" Propose[batch="));

@@ -24,6 +24,10 @@ public record Size(int validators, int quorum, int shards) {
         return new Size(size.validators, size.quorum, dice.chance(0.02) && size.validators <= 4 ? 12 : shards);
     }
 
+    public Size withShards(int count) {
+        return new Size(validators, quorum, count);
+    }
+
     /** How many may lie, or have lost a disk and not refilled it, at one time. */
     public int tolerated() {
         return 2 * quorum - validators - 1;
