@@ -141,6 +141,8 @@ public final class ControlLog {
     public void onMessage(Peer from, LogMessage message) {
         switch (message) {
             case LogMessage.Submit(Command command) -> agreement.ifPresent(_ -> pool.onSubmit(from, command));
+            case LogMessage.Offer(Digest subject) -> agreement.ifPresent(_ -> pool.onOffer(from, subject));
+            case LogMessage.FetchCommand(Digest subject) -> pool.onFetch(from, subject);
             case LogMessage.Propose proposal -> agree(from, it -> it.onPropose(from.validator(), proposal));
             case LogMessage.Voted voted -> agree(from, it -> it.onVoted(from.validator(), voted));
             case LogMessage.Wished(var wish) -> agree(from, it -> it.onWish(from.validator(), wish));

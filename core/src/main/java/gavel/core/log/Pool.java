@@ -27,6 +27,9 @@ import java.util.function.Supplier;
  * it is still waiting a moment later it goes to everyone, so that a leader who ignores it is deposed. A process of
  * another shard goes through its own validator's process in the first, and then through the others in turn.
  *
+ * <p>Every process makes its own cut and settlement, and these are large, so past the first hop between shards they are
+ * only {@link Offers offered}.
+ *
  * <p>It is bounded: the ledger wants few commands of each unsettled auction, and orders have a limit.
  */
 final class Pool {
@@ -69,6 +72,7 @@ final class Pool {
     private final Supplier<Integer> leader;
     private final Runnable onAdded;
     private final PeerJobs checking;
+    private final Offers offers;
     private final Map<Digest, Waiting> waiting = new LinkedHashMap<>();
 
     /** Rivals for one subject are checked one at a time, since the first is nearly always valid. */
@@ -80,6 +84,7 @@ final class Pool {
         this.leader = leader;
         this.onAdded = onAdded;
         this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, MAX_UNCHECKED_PER_PEER);
+        this.offers = new Offers(self, waiting::containsKey);
     }
 
     /** The size of a command that verifies and fits a block. */
@@ -122,6 +127,17 @@ final class Pool {
         }
     }
 
+    void onOffer(Peer from, Digest subject) {
+        offers.onOffer(from, subject);
+    }
+
+    void onFetch(Peer from, Digest subject) {
+        Waiting entry = waiting.get(subject);
+        if (entry != null && from.shard() == 0) {
+            self.send(from, new LogMessage.Submit(entry.command));
+        }
+    }
+
     /** The next block's commands. Closing and settling go before the exchange's orders. */
     Optional<Body> body() {
         List<Command> commands = new ArrayList<>();
@@ -147,12 +163,28 @@ final class Pool {
                 .max();
     }
 
+    /** The most that one block may take of what waits: an order, or all the rest together. */
     int largestBytes() {
-        return waiting.values().stream().mapToInt(entry -> entry.bytes).max().orElse(0);
+        int order = 0;
+        long rest = 0;
+        for (Waiting entry : waiting.values()) {
+            if (entry.command instanceof Order) {
+                order = Math.max(order, entry.bytes);
+            } else {
+                rest += entry.bytes;
+            }
+        }
+        return Math.clamp(rest, order, Body.MAX_BYTES);
     }
 
     void onBlock() {
-        waiting.values().removeIf(entry -> !ledger.wants(entry.command));
+        for (var each = waiting.entrySet().iterator(); each.hasNext(); ) {
+            Map.Entry<Digest, Waiting> next = each.next();
+            if (!ledger.wants(next.getValue().command)) {
+                offers.onLogged(next.getKey());
+                each.remove();
+            }
+        }
         for (Waiting entry : waiting.values()) {
             if (entry.excuses > 0) {
                 entry.excuses--;
@@ -166,6 +198,7 @@ final class Pool {
     }
 
     void tick() {
+        offers.tick();
         long nowNs = self.host().monotonicNs();
         for (Waiting entry : waiting.values()) {
             if (nowNs - entry.resendNs >= 0) {
@@ -198,19 +231,25 @@ final class Pool {
     private void sendOn(Waiting entry) {
         Peer next = new Peer(self.shard() == 0 ? leader.get() : self.validator(), 0);
         if (!next.equals(self.peer())) {
-            self.send(next, new LogMessage.Submit(entry.command));
+            self.send(next, self.shard() == 0 ? news(entry) : new LogMessage.Submit(entry.command));
         }
     }
 
     private void resend(Waiting entry) {
         if (self.shard() != 0) {
             int next = (self.validator() + entry.resends - 1) % self.cluster().size() + 1;
-            self.send(new Peer(next, 0), new LogMessage.Submit(entry.command));
+            self.send(new Peer(next, 0), news(entry));
         } else if (entry.ours) {
-            self.broadcast(new LogMessage.Submit(entry.command));
+            self.broadcast(news(entry));
         } else {
             sendOn(entry);
         }
+    }
+
+    private static LogMessage news(Waiting entry) {
+        return entry.command instanceof Command.CloseShard || entry.command instanceof Command.Settle
+                ? new LogMessage.Offer(entry.command.subject())
+                : new LogMessage.Submit(entry.command);
     }
 
     private boolean lacks(Command command) {

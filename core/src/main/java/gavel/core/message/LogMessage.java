@@ -120,8 +120,18 @@ public sealed interface LogMessage extends Message {
     @Tag(65)
     record FetchHistory(long from) implements LogMessage {}
 
+    /** In place of a {@link Submit}, for a large command that the receiver is likely to have. */
+    @Tag(66)
+    record Offer(Digest subject) implements LogMessage {}
+
+    @Tag(67)
+    record FetchCommand(Digest subject) implements LogMessage {}
+
     private static boolean large(Body body) {
-        return body.commands().stream().anyMatch(LogMessage::large);
+        long cuts = body.commands().stream()
+                .filter(Command.CloseShard.class::isInstance)
+                .count();
+        return cuts > 2 || body.commands().stream().anyMatch(LogMessage::large);
     }
 
     private static boolean large(Command command) {

@@ -35,6 +35,9 @@ final class Courier {
         final Deque<Peer> claimants = new ArrayDeque<>();
         final Set<Peer> asked = new HashSet<>();
         long dueNs;
+
+        /** Answers that wait for a worker. With one core, that can take longer than any patience. */
+        int unchecked;
     }
 
     private final Self self;
@@ -62,6 +65,9 @@ final class Courier {
         Item item = Item.of(value);
         if (held.putIfAbsent(item, value) == null) {
             requests.remove(item);
+            // The other shards' tallies queue on one network card. While they keep coming, none is overdue.
+            long dueNs = self.host().monotonicNs() + PATIENCE_NS;
+            requests.values().forEach(request -> request.dueNs = dueNs);
             if (self.shard() != 0) {
                 self.send(ownFirst(), new TallyMessage.Holds(auction, List.of(item)));
             }
@@ -98,7 +104,9 @@ final class Courier {
     void onGives(Peer from, Certified value) {
         Request request = requests.get(Item.of(value));
         if (request != null && request.asked.remove(from)) {
+            request.unchecked++;
             self.host().work(Host.Priority.NORMAL, () -> value.verify(self.cluster()), sound -> {
+                request.unchecked--;
                 if (sound) {
                     hold(value);
                 }
@@ -113,7 +121,7 @@ final class Courier {
         if (!request.claimants.contains(claimant)) {
             request.claimants.addFirst(claimant);
         }
-        if (first || nowNs - request.dueNs >= 0) {
+        if (first || (request.unchecked == 0 && nowNs - request.dueNs >= 0)) {
             Peer next = request.claimants.removeFirst();
             request.claimants.addLast(next);
             request.asked.add(next);

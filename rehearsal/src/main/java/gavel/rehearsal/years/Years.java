@@ -179,10 +179,21 @@ public final class Years {
             next.awaitAll();
             requireSame(firstDay, Reading.ofAllLots(heir, auction), "the same bids in other shards");
             audit(heir, auction);
+            tradeOnBareQuorums(next, heir);
         }
         audit(auctions.getLast());
         note.accept(
                 "After the handover the balances and the same bids read the same, and an old day passed its audit.");
+    }
+
+    /** Each shard loses all the processes that it can spare, and of other validators than the shard before it. */
+    private void tradeOnBareQuorums(TendedCluster next, Client heir) throws IOException, InterruptedException {
+        int spare = plan.validators() - plan.threshold();
+        for (int dead = 0; dead < spare * plan.nextShards(); dead++) {
+            next.kill(new Peer(dead % plan.validators() + 1, dead / spare));
+        }
+        audit(heir, trading.holdAuction(heir, "bare-quorums"));
+        note.accept("With other validators' processes dead in each shard, a day settled and passed its audit.");
     }
 
     private List<Balance> balances(Client of, Optional<Digest> after) {
