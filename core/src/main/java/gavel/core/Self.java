@@ -86,18 +86,18 @@ public final class Self {
     }
 
     public Vote vote(Digest statement) {
-        return vote(statement, host.wallNs());
+        return votes(List.of(statement), host.wallNs()).getFirst();
     }
 
     /**
      * Signs with the boots known now. Call it in the same event as the decision to vote, and hold the vote back until
      * the store has synced: signing later could claim knowledge that the decision did not have.
      */
-    public Vote vote(Digest statement, long timeNs) {
+    public List<Vote> votes(List<Digest> statements, long timeNs) {
         if (!active) {
             throw new IllegalStateException("a vote before recovery has ended");
         }
-        return Vote.cast(cluster, shard(), statement, validator(), timeNs, boots, identity);
+        return Vote.cast(cluster, shard(), statements, validator(), timeNs, boots, identity);
     }
 
     /** Sends to a validator's process in this shard. */

@@ -36,6 +36,7 @@ final class Admission {
             Supplier<Auction> auction,
             Book book,
             OwnLane lane,
+            Pace pace,
             ReceiptFinder receipts,
             BooleanSupplier open,
             IntToLongFunction heldCents) {
@@ -48,7 +49,7 @@ final class Admission {
         this.heldCents = heldCents;
         this.triage = new Triage(self.host());
         for (Intake.Kind kind : Intake.Kind.values()) {
-            intakes.put(kind, new Intake(self, auction.get().id(), kind, this::admit));
+            intakes.put(kind, new Intake(self, auction.get().id(), kind, pace, this::admit));
         }
     }
 

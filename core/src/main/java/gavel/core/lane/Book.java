@@ -70,13 +70,12 @@ final class Book {
 
     /** Counts a well-signed entry that is in a firm batch. */
     void file(Digest slot, int account, BatchHeader header, Entries entries, int index) {
-        if (batches.isEmpty() || !batches.getLast().equals(header)) {
-            batches.add(header);
-        }
-        int number = count(slot, account, entries, index);
-        if (slots.get(number, LOCATION) == 0) {
-            slots.set(number, LOCATION, (long) batches.size() << Integer.SIZE | index);
-        }
+        place(count(slot, account, entries, index), header, index);
+    }
+
+    /** Notes that a slot which has been counted is in a firm batch. */
+    void place(Digest slot, BatchHeader header, int index) {
+        place(slots.find(slot), header, index);
     }
 
     /** Counts a well-signed entry unless its slot has been, and returns the slot's number. */
@@ -99,6 +98,15 @@ final class Book {
         }
         entries.replaces(index).ifPresent(old -> free(account, old));
         return number;
+    }
+
+    private void place(int number, BatchHeader header, int index) {
+        if (slots.get(number, LOCATION) == 0) {
+            if (batches.isEmpty() || !batches.getLast().equals(header)) {
+                batches.add(header);
+            }
+            slots.set(number, LOCATION, (long) batches.size() << Integer.SIZE | index);
+        }
     }
 
     private void free(int account, Digest slot) {

@@ -26,22 +26,22 @@ final class Intake {
      * already full.
      */
     enum Kind {
-        ORDINARY(Host.Priority.URGENT, 256, 4, Duration.ofMillis(5), Limits.WAITING_ENTRIES),
-        BULK(Host.Priority.NORMAL, 512, 2, Duration.ofMillis(5), Limits.WAITING_ENTRIES),
+        ORDINARY(Host.Priority.URGENT, 256, 4, 1, Limits.WAITING_ENTRIES),
+        BULK(Host.Priority.NORMAL, 512, 2, 1, Limits.WAITING_ENTRIES),
         /** From connections that have lately sent mostly forgeries. */
-        SUSPECT(Host.Priority.BACKGROUND, 64, 1, Duration.ofMillis(50), 63);
+        SUSPECT(Host.Priority.BACKGROUND, 64, 1, 6, 63);
 
         private final Host.Priority priority;
         private final int entriesPerJob;
         private final int jobs;
-        private final Duration pause;
+        private final int pauses;
         private final int capacity;
 
-        Kind(Host.Priority priority, int entriesPerJob, int jobs, Duration pause, int capacity) {
+        Kind(Host.Priority priority, int entriesPerJob, int jobs, int pauses, int capacity) {
             this.priority = priority;
             this.entriesPerJob = entriesPerJob;
             this.jobs = jobs;
-            this.pause = pause;
+            this.pauses = pauses;
             this.capacity = capacity;
         }
     }
@@ -50,7 +50,10 @@ final class Intake {
 
     record Verdict(Arrival arrival, Digest slot, Optional<Reason> flaw) {}
 
+    private static final int PAUSES_PER_BEAT = 4;
+
     private final Self self;
+    private final Pace pace;
     private final Digest auction;
     private final Kind kind;
     private final Consumer<List<Verdict>> onChecked;
@@ -58,10 +61,11 @@ final class Intake {
     private int jobs;
     private boolean pausing;
 
-    Intake(Self self, Digest auction, Kind kind, Consumer<List<Verdict>> onChecked) {
+    Intake(Self self, Digest auction, Kind kind, Pace pace, Consumer<List<Verdict>> onChecked) {
         this.self = self;
         this.auction = auction;
         this.kind = kind;
+        this.pace = pace;
         this.onChecked = onChecked;
     }
 
@@ -94,7 +98,7 @@ final class Intake {
         });
         if (!pausing) {
             pausing = true;
-            self.host().after(kind.pause, () -> {
+            self.host().after(Duration.ofNanos(kind.pauses * pace.beatNs() / PAUSES_PER_BEAT), () -> {
                 pausing = false;
                 advance();
             });

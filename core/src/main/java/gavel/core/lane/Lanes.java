@@ -70,7 +70,7 @@ public final class Lanes {
         this.replica = new Replica(self, auction.get().id());
         this.book = new Book(self.host().random().nextLong());
         this.allowances = new Allowances(self.host(), self.cluster().size());
-        this.pace = new Pace(self.cluster().size());
+        this.pace = new Pace(self.host(), self.cluster().size());
         this.checker = new Checker(self, replica, () -> ended, this::file, onFirm);
         this.fetcher = new Fetcher(self, replica, checker::advance);
         this.voter = new Voter(self, auction.get().listing(), replica, allowances, pace, open, this::checkIfEnded);
@@ -89,8 +89,8 @@ public final class Lanes {
     /** Only for a process that has finished recovery. */
     public void submit(Entries entries, long connection, Consumer<Answers> reply) {
         if (owner == null) {
-            OwnLane lane = new OwnLane(self, replica, pace);
-            owner = new Owner(lane, new Admission(self, auction, book, lane, receipts, open, allHeldCents));
+            OwnLane lane = new OwnLane(self, replica, book, pace);
+            owner = new Owner(lane, new Admission(self, auction, book, lane, pace, receipts, open, allHeldCents));
         }
         owner.admission().submit(entries, connection, reply);
     }

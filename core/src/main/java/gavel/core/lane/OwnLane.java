@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnLane {
     private static final long RESEND_NS = Duration.ofMillis(150).toNanos();
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
+    private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
 
     /** How much of a batch bulk senders may fill. It keeps everyone else's rounds short. */
     private static final int BULK_PER_BATCH = 512;
@@ -40,6 +41,7 @@ final class OwnLane {
 
     private final Self self;
     private final Replica replica;
+    private final Book book;
     private final Pace pace;
     private final LaneId id;
     private final Map<Digest, Waiting> unanswered = new LinkedHashMap<>();
@@ -50,10 +52,12 @@ final class OwnLane {
     private @Nullable CertifiedHeader last;
     private long sentNs;
     private long resendAfterNs;
+    private long lastRoundNs;
     private boolean timerSet;
     private int taken;
 
-    OwnLane(Self self, Replica replica, Pace pace) {
+    OwnLane(Self self, Replica replica, Book book, Pace pace) {
+        this.book = book;
         this.pace = pace;
         this.self = self;
         this.replica = replica;
@@ -63,7 +67,7 @@ final class OwnLane {
     /** Why this lane should take no more for now. */
     Optional<Reason> obstacle(boolean inBulk) {
         if (isStalled()) {
-            return Optional.of(Reason.NO_QUORUM);
+            return Optional.of(self.liveness().hasQuorum() ? Reason.BUSY : Reason.NO_QUORUM);
         }
         boolean full = (inBulk ? bulk : ordinary).size() >= Limits.WAITING_ENTRIES || !replica.hasRoom(id, taken + 1);
         return full ? Optional.of(Reason.BUSY) : Optional.empty();
@@ -92,13 +96,10 @@ final class OwnLane {
 
     /** Starts the next round, if there is something to carry and the last one has ended. */
     void advance() {
-        boolean owesReceipts = certified != null && !certified.members().isEmpty();
-        if (voting != null || timerSet || (!owesReceipts && ordinary.isEmpty() && bulk.isEmpty())) {
+        if (voting != null || timerSet || !hasWork()) {
             return;
         }
-        long earlyNs = certified == null
-                ? 0
-                : certified.startNs() + pace.roundNs() - self.host().monotonicNs();
+        long earlyNs = certified == null ? 0 : pace.untilNextNs(certified.startNs());
         if (earlyNs <= 0) {
             propose();
             return;
@@ -106,7 +107,9 @@ final class OwnLane {
         timerSet = true;
         self.host().after(Duration.ofNanos(earlyNs), () -> {
             timerSet = false;
-            advance();
+            if (hasWork()) {
+                propose();
+            }
         });
     }
 
@@ -132,8 +135,9 @@ final class OwnLane {
                 .toList();
         self.host().send(silent, new LaneMessage.Propose(round.batch()));
         sentNs = self.host().monotonicNs();
-        resendAfterNs = Math.min(2 * resendAfterNs, STALLED_NS);
-        if (isStalled()) {
+        resendAfterNs = Math.max(resendAfterNs, Math.min(2 * resendAfterNs, STALLED_NS));
+        // A lane that is merely slow keeps its clients: sent away, they would put the same entries in other slow lanes.
+        if (!self.liveness().hasQuorum() || self.host().monotonicNs() - round.startNs() >= HOPELESS_NS) {
             release();
         }
     }
@@ -157,6 +161,11 @@ final class OwnLane {
         }
     }
 
+    private boolean hasWork() {
+        boolean owesReceipts = certified != null && !certified.members().isEmpty();
+        return owesReceipts || !ordinary.isEmpty() || !bulk.isEmpty();
+    }
+
     private boolean isStalled() {
         return voting != null && self.host().monotonicNs() - voting.startNs() >= STALLED_NS;
     }
@@ -170,7 +179,7 @@ final class OwnLane {
         Batch.Place place = new Batch.Place(replica.auction(), self.shard(), id);
         Batch batch = Batch.next(self.cluster(), place, Optional.ofNullable(last), entries, tree, self.identity());
         sentNs = self.host().monotonicNs();
-        resendAfterNs = RESEND_NS;
+        resendAfterNs = Math.clamp(3 * lastRoundNs, RESEND_NS, 2 * STALLED_NS);
         Ballot ballot = new Ballot(self.cluster(), self.shard(), batch.header().digest());
         voting = new Round(batch, tree, members, ballot, sentNs);
         self.broadcast(new LaneMessage.Propose(batch));
@@ -179,6 +188,7 @@ final class OwnLane {
     private void finish(Round round, CertifiedHeader certificate) {
         Round receipted = certified;
         voting = null;
+        lastRoundNs = self.host().monotonicNs() - round.startNs();
         certified = round;
         last = certificate;
         replica.certify(certificate);
@@ -190,6 +200,7 @@ final class OwnLane {
             Waiting waiting = receipted.members().get(i);
             Receipt receipt = new Receipt(certificate, receipted.tree().path(i));
             unanswered.remove(waiting.slot());
+            book.place(waiting.slot(), receipted.batch().header(), i);
             waiting.seats().forEach(seat -> seat.acknowledge(receipt));
         }
     }

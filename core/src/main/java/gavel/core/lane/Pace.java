@@ -1,34 +1,53 @@
 package gavel.core.lane;
 
+import gavel.core.Host;
 import java.time.Duration;
 
 /**
- * How often a lane may start a round. Every round costs every voter a certificate check however few bids it carries, so
- * lanes that spin as fast as the network allows can use up a slow or shared machine and make everyone wait longer.
+ * When a lane may start a round: once in each beat of the physical clock. All lanes keep the same beat, so a voter gets
+ * their batches together and spends one signature check and one fsync on the lot. A wrong clock loses only that saving.
+ *
+ * <p>A round costs every voter the same however few bids it carries, so the beat doubles while voting takes more than
+ * its part of a slow or shared machine.
  */
 final class Pace {
-    private static final long FASTEST_NS = Duration.ofMillis(25).toNanos();
-    private static final long SLOWEST_NS = Duration.ofMillis(200).toNanos();
+    private static final long FASTEST_NS = Duration.ofMillis(30).toNanos();
+    private static final long SLOWEST_NS = 8 * FASTEST_NS;
 
     /** Voting may take one part in this many of the core thread's time. */
     private static final int PARTS = 5;
 
     private static final int SMOOTHING = 64;
 
+    private final Host host;
     private final int lanes;
     private long voteNs;
 
-    Pace(int lanes) {
+    Pace(Host host, int lanes) {
+        this.host = host;
         this.lanes = lanes;
     }
 
     /** Records that deciding on this many proposals took this long. One pause moves the average only a little. */
     void voted(int proposals, long tookNs) {
         long eachNs = Math.min(tookNs / proposals, SLOWEST_NS / lanes / PARTS);
-        voteNs += (eachNs - voteNs) / SMOOTHING;
+        voteNs += (eachNs - voteNs) * Math.min(proposals, SMOOTHING / 8) / SMOOTHING;
     }
 
-    long roundNs() {
-        return Math.max(FASTEST_NS, voteNs * lanes * PARTS);
+    long beatNs() {
+        long beatNs = FASTEST_NS;
+        while (beatNs < voteNs * lanes * PARTS) {
+            beatNs *= 2;
+        }
+        return beatNs;
+    }
+
+    /** How long until the first beat after a round that began at this monotonic time. It may have passed. */
+    long untilNextNs(long beganNs) {
+        long beatNs = beatNs();
+        long sinceNs = host.monotonicNs() - beganNs;
+        // A round that began just ahead of a beat, by a timer's error, was that beat's.
+        long slackNs = FASTEST_NS / 16;
+        return beatNs - Math.floorMod(host.wallNs() - sinceNs + slackNs, beatNs) + slackNs - sinceNs;
     }
 }

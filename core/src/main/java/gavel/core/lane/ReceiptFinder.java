@@ -55,7 +55,7 @@ final class ReceiptFinder {
     }
 
     private void answer(Place place, List<Asked> asked) {
-        if (jobs == MAX_JOBS) {
+        if (jobs == MAX_JOBS || place.batch() > place.lane().held()) {
             asked.forEach(one -> one.seat().pending());
             return;
         }

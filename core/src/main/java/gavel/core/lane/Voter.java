@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  */
 final class Voter {
     /** Proposals that arrive this close together share one signature check and one fsync. */
-    private static final Duration GATHER = Duration.ofMillis(2);
+    private static final Duration GATHER = Duration.ofMillis(3);
 
     private record Proposal(int sender, Batch batch, Digest digest) {}
 
@@ -77,18 +77,17 @@ final class Voter {
         Checks checks = new Checks(self.cluster());
         List<BooleanSupplier> verdicts = new ArrayList<>();
         proposals.forEach(proposal -> verdicts.add(check(proposal.batch(), checks)));
-        List<Runnable> votes = new ArrayList<>();
+        List<Proposal> accepted = new ArrayList<>();
         for (int i = 0; i < proposals.size(); i++) {
             Proposal proposal = proposals.get(i);
             if (!verdicts.get(i).getAsBoolean()) {
                 allowances.exhaust(proposal.sender());
             } else if (accept(proposal.batch(), proposal.digest()) && open.getAsBoolean()) {
-                LaneMessage vote = new LaneMessage.Voted(replica.auction(), proposal.digest(), vote(proposal.digest()));
-                votes.add(() -> self.send(proposal.batch().header().lane().owner(), vote));
+                accepted.add(proposal);
             }
         }
-        if (!votes.isEmpty()) {
-            self.store().afterSync(() -> votes.forEach(Runnable::run));
+        if (!accepted.isEmpty()) {
+            vote(accepted);
         }
         pace.voted(proposals.size(), self.host().monotonicNs() - startNs);
         onChange.run();
@@ -132,8 +131,17 @@ final class Voter {
     }
 
     /** The time is past every stamp held here, so that a skewed clock cannot put a later bid first. */
-    private Vote vote(Digest batch) {
-        long timeNs = Math.max(self.host().wallNs(), replica.latestStampNs() + 1);
-        return self.vote(batch, Math.min(timeNs, listing.closeNs() - 1));
+    private void vote(List<Proposal> proposals) {
+        long timeNs = Math.min(Math.max(self.host().wallNs(), replica.latestStampNs() + 1), listing.closeNs() - 1);
+        List<Vote> votes = self.votes(proposals.stream().map(Proposal::digest).toList(), timeNs);
+        self.store().afterSync(() -> send(proposals, votes));
+    }
+
+    private void send(List<Proposal> proposals, List<Vote> votes) {
+        for (int i = 0; i < votes.size(); i++) {
+            Proposal proposal = proposals.get(i);
+            int owner = proposal.batch().header().lane().owner();
+            self.send(owner, new LaneMessage.Voted(replica.auction(), proposal.digest(), votes.get(i)));
+        }
     }
 }

@@ -128,7 +128,7 @@ class AdmissionTest {
         List<Answers> replies = bench.submit(bid(1));
         bench.host.runMs(1_500);
         assertThat(replies.getFirst().answers()).containsExactly(new Answers.Pending());
-        assertRefused(bid(1), Reason.NO_QUORUM);
+        assertRefused(bid(1), Reason.BUSY);
     }
 
     @Test

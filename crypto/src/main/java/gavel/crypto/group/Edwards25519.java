@@ -9,6 +9,9 @@ import java.util.List;
 
 /** The curve arithmetic of Ed25519, on packed 32-byte encodings, for {@code gavel.crypto.sign}. */
 public final class Edwards25519 {
+    /** Tables cost the same for each signature. Past this many, one folded equation costs less. */
+    private static final int MOST_BY_TABLE = 48;
+
     /**
      * The claims that R and A are points and 8sB = 8R + 8kA, one at each position.
      *
@@ -66,6 +69,9 @@ public final class Edwards25519 {
      */
     public BitSet verifyFrequent(Claims claims) {
         int count = claims.keyOf.length;
+        if (count > MOST_BY_TABLE) {
+            return verify(claims);
+        }
         int[] uses = new int[claims.points.length / Element.SIZE - count];
         for (int key : claims.keyOf) {
             uses[key]++;

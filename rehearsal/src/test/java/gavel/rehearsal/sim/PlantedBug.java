@@ -37,8 +37,8 @@ record PlantedBug(String name, String symptom, List<Integer> likelySeeds, List<P
             bug("a vote before fsync", RECEIPTS_ARE_REVEALED, 58, 171, 263, 282, 258, 295, 101, 148, 28)
                     .in(
                             "core.lane.Voter",
-                            "self.store().afterSync(() -> votes.forEach(Runnable::run));",
-                            "votes.forEach(Runnable::run); self.store().afterSync(() -> {});"),
+                            "self.store().afterSync(() -> send(proposals, votes));",
+                            "send(proposals, votes); self.store().afterSync(() -> {});"),
             bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 24, 22, 23, 29, 61, 62)
                     .in("core.lane.Voter", "&& open.getAsBoolean()", ""),
             bug(
