@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.core.Host;
+import gavel.core.Prototype;
 import java.time.Duration;
 
 /**
@@ -35,6 +36,9 @@ final class Pace {
     }
 
     long beatNs() {
+        if (Prototype.LEADER.on()) {
+            return FASTEST_NS;
+        }
         long beatNs = FASTEST_NS;
         while (beatNs < voteNs * lanes * PARTS) {
             beatNs *= 2;
@@ -44,6 +48,9 @@ final class Pace {
 
     /** How long until the first beat after a round that began at this monotonic time. It may have passed. */
     long untilNextNs(long beganNs) {
+        if (Prototype.LEADER.on()) {
+            return beganNs + Duration.ofMillis(10).toNanos() - host.monotonicNs();
+        }
         long beatNs = beatNs();
         long sinceNs = host.monotonicNs() - beganNs;
         // A round that began just ahead of a beat, by a timer's error, was that beat's.

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Claim;
@@ -97,7 +98,7 @@ final class Gate {
 
     /** The form of this validator's own shares. They are plain only if its blind missed the unlock. */
     Form ownForm() {
-        return auction.blind(self.validator()).isPresent() ? Form.BLINDED : Form.PLAIN;
+        return !Prototype.unblinded() && auction.blind(self.validator()).isPresent() ? Form.BLINDED : Form.PLAIN;
     }
 
     Optional<Permit> permit(Form form) {
@@ -105,13 +106,15 @@ final class Gate {
             case BLINDED ->
                 Optional.of(blinded)
                         .filter(_ -> self.active() && ownForm() == Form.BLINDED && auction.stage() != Stage.CANCELLED);
-            case PLAIN ->
-                Optional.of(plain).filter(_ -> mayRelease() && blinds.open().isPresent());
+            case PLAIN -> Optional.of(plain).filter(_ -> mayRelease() && blinds.released());
         };
     }
 
     /** The clock counts as well as the log, because 13 liars and one honest vote can put an unlock in the log. */
     boolean mayRelease() {
+        if (Prototype.unblinded()) {
+            return self.active() && blinds.closed();
+        }
         return self.active()
                 && auction.unlock().isPresent()
                 && self.host().wallNs() >= auction.listing().closeNs();

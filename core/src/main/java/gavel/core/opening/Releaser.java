@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.WantRelease;
@@ -46,7 +47,7 @@ final class Releaser {
     }
 
     void advance() {
-        if (auction.unlock().isEmpty() || isOpen()) {
+        if (Prototype.unblinded() || auction.unlock().isEmpty() || isOpen()) {
             return;
         }
         SealedBlinds blinds = sealed;

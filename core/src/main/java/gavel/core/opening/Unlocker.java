@@ -28,7 +28,9 @@ final class Unlocker {
     }
 
     void advance() {
-        if (!self.active() || auction.unlock().isPresent()) {
+        if (gavel.core.Prototype.unblinded()
+                || !self.active()
+                || auction.unlock().isPresent()) {
             return;
         }
         if (!blindOffered && auction.blind(self.validator()).isEmpty()) {
