@@ -110,8 +110,6 @@ final class AuctionRun {
         switch (message) {
             case LaneMessage.Propose propose -> lanes.onPropose(sender, propose.batch());
             case LaneMessage.Voted voted -> lanes.onVoted(sender, voted);
-            case LaneMessage.Forward forward -> lanes.onForward(sender, forward);
-            case LaneMessage.Answered answered -> lanes.onAnswered(answered);
             case LaneMessage.Have have -> lanes.onHave(sender, have);
             case LaneMessage.Tips tips -> lanes.absorb(sender, tips.tips());
             case LaneMessage.Batches batches -> lanes.onBatches(sender, batches);

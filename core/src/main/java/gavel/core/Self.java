@@ -9,7 +9,6 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** This process as all of its state machines see it: who it is, whom it hears, and whether it may vote yet. */
@@ -20,7 +19,6 @@ public final class Self {
     private final Host host;
     private final List<Peer> shardPeers;
     private final Liveness liveness;
-    public IntSupplier leader = () -> 1;
     private Boots boots;
     private boolean active;
 

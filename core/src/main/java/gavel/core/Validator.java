@@ -67,7 +67,6 @@ public final class Validator {
         this.copier = new ResultCopier(self, results);
         this.log = new ControlLog(self, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey);
-        self.leader = log::leader;
         this.recovery = new Recovery(self, this::memoryFor, this::onHeard);
         this.batchServer = new BatchServer(self);
         this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::heldCents);

@@ -1,8 +1,6 @@
 package gavel.core.lane;
 
-import gavel.core.Prototype;
 import gavel.core.Self;
-import gavel.core.message.LaneMessage;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -30,7 +28,6 @@ final class Admission {
     private final BooleanSupplier open;
     private final IntToLongFunction heldCents;
     private final Triage triage;
-    final Forwarder forwarder;
     private final Map<Intake.Kind, Intake> intakes = new EnumMap<>(Intake.Kind.class);
 
     /** @param heldCents what an account has put down in all unsettled auctions, as this process sees it */
@@ -50,13 +47,9 @@ final class Admission {
         this.receipts = receipts;
         this.open = open;
         this.heldCents = heldCents;
-        this.forwarder = new Forwarder(self, auction.get().id());
         this.triage = new Triage(self.host());
         for (Intake.Kind kind : Intake.Kind.values()) {
-            intakes.put(
-                    kind,
-                    new Intake(
-                            self, auction.get().id(), kind, pace, Prototype.LEADER.on() ? this::forward : this::admit));
+            intakes.put(kind, new Intake(self, auction.get().id(), kind, pace, this::admit));
         }
     }
 
@@ -99,31 +92,6 @@ final class Admission {
             return Optional.of(Reason.WRONG_SHARD);
         }
         return self.liveness().hasQuorum() ? lane.obstacle(false) : Optional.of(Reason.NO_QUORUM);
-    }
-
-    private void forward(List<Intake.Verdict> verdicts) {
-        List<Intake.Arrival> sound = new ArrayList<>();
-        for (Intake.Verdict verdict : verdicts) {
-            triage.checked(verdict.arrival().connection(), verdict.flaw().isEmpty());
-            verdict.flaw().ifPresentOrElse(verdict.arrival().seat()::refuse, () -> sound.add(verdict.arrival()));
-        }
-        forwarder.forward(sound);
-    }
-
-    /** The leader takes the forwarder's word for signatures and proofs. */
-    void order(LaneMessage.Forward forward, Consumer<Answers> reply) {
-        Entries entries = forward.entries();
-        Request request = new Request(entries.count(), reply);
-        Intake.Kind kind = forward.inBulk() ? Intake.Kind.BULK : Intake.Kind.ORDINARY;
-        List<Intake.Verdict> verdicts = new ArrayList<>();
-        for (int i = 0; i < entries.count(); i++) {
-            int account = auction.get().bidders().number(entries.key(i));
-            verdicts.add(new Intake.Verdict(
-                    new Intake.Arrival(entries.only(i), account, -1, kind, request.seat(i)),
-                    entries.slot(forward.auction(), self.shard(), i),
-                    Optional.empty()));
-        }
-        admit(verdicts);
     }
 
     private void admit(List<Intake.Verdict> verdicts) {

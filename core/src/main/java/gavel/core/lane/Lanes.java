@@ -88,27 +88,11 @@ public final class Lanes {
 
     /** Only for a process that has finished recovery. */
     public void submit(Entries entries, long connection, Consumer<Answers> reply) {
-        admission().submit(entries, connection, reply);
-    }
-
-    public void onForward(int sender, LaneMessage.Forward forward) {
-        admission()
-                .order(
-                        forward,
-                        answers -> self.send(
-                                sender, new LaneMessage.Answered(forward.auction(), forward.number(), answers)));
-    }
-
-    public void onAnswered(LaneMessage.Answered answered) {
-        admission().forwarder.onAnswered(answered);
-    }
-
-    private Admission admission() {
         if (owner == null) {
             OwnLane lane = new OwnLane(self, replica, book, pace);
             owner = new Owner(lane, new Admission(self, auction, book, lane, pace, receipts, open, allHeldCents));
         }
-        return owner.admission();
+        owner.admission().submit(entries, connection, reply);
     }
 
     public void receipts(List<Digest> slots, Consumer<Answers> reply) {
@@ -216,7 +200,6 @@ public final class Lanes {
         ended = true;
         if (owner != null) {
             owner.lane().refuseWaiting(reason);
-            self.host().after(GRACE.multipliedBy(2), owner.admission().forwarder::release);
             self.host().after(GRACE, owner.lane()::release);
         }
         checker.advance();

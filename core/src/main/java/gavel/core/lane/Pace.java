@@ -1,7 +1,6 @@
 package gavel.core.lane;
 
 import gavel.core.Host;
-import gavel.core.Prototype;
 import java.time.Duration;
 
 /**
@@ -36,9 +35,6 @@ final class Pace {
     }
 
     long beatNs() {
-        if (Prototype.LEADER.on()) {
-            return FASTEST_NS;
-        }
         long beatNs = FASTEST_NS;
         while (beatNs < voteNs * lanes * PARTS) {
             beatNs *= 2;
@@ -48,9 +44,6 @@ final class Pace {
 
     /** How long until the first beat after a round that began at this monotonic time. It may have passed. */
     long untilNextNs(long beganNs) {
-        if (Prototype.LEADER.on()) {
-            return beganNs + Duration.ofMillis(10).toNanos() - host.monotonicNs();
-        }
         long beatNs = beatNs();
         long sinceNs = host.monotonicNs() - beganNs;
         // A round that began just ahead of a beat, by a timer's error, was that beat's.

@@ -1,7 +1,5 @@
 package gavel.core.message;
 
-import gavel.protocol.api.Answers;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.CertifiedHeader;
@@ -50,12 +48,6 @@ public sealed interface LaneMessage extends Message {
             return true;
         }
     }
-
-    @Tag(40)
-    record Forward(Digest auction, long number, boolean inBulk, Entries entries) implements LaneMessage {}
-
-    @Tag(41)
-    record Answered(Digest auction, long number, Answers answers) implements LaneMessage {}
 
     /** A sealed process's report, with the certificates that it claims. */
     @Tag(26)

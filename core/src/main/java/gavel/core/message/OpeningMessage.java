@@ -1,6 +1,5 @@
 package gavel.core.message;
 
-import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ProvedShares;
@@ -99,9 +98,6 @@ public sealed interface OpeningMessage extends Message {
             releases.forEach(release -> requireValidators(release.shares().size()));
         }
     }
-
-    @Tag(120)
-    record Secret(Digest auction, Scalar share) implements OpeningMessage {}
 
     @Tag(99)
     record WantRelease(Digest auction) implements OpeningMessage {}

@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
@@ -21,7 +20,6 @@ final class Blinds {
     private final Auction auction;
     private Map<Integer, Element> blindedKeys = Map.of();
     private Optional<OpenBlinds> open;
-    Optional<Scalar> key = Optional.empty();
 
     Blinds(Self self, Auction auction) {
         this.self = self;
@@ -58,15 +56,6 @@ final class Blinds {
                 : validator -> Objects.requireNonNull(keys.get(validator));
     }
 
-    boolean closed() {
-        return auction.closeEntry().isPresent()
-                && self.host().wallNs() >= auction.listing().closeNs();
-    }
-
-    boolean released() {
-        return Prototype.ONE_USE.on() ? key.isPresent() : Prototype.AHEAD.on() ? closed() : open.isPresent();
-    }
-
     Optional<OpenBlinds> open() {
         return open;
     }
@@ -78,20 +67,18 @@ final class Blinds {
 
     /** The form in which chunks are combined now. */
     Form form() {
-        return Prototype.unblinded() || open.isPresent() ? Form.PLAIN : Form.BLINDED;
+        return open.isPresent() ? Form.PLAIN : Form.BLINDED;
     }
 
     /** Whether there are enough of them for anything to be combined. */
     boolean suffice() {
-        return Prototype.unblinded()
-                ? Prototype.AHEAD.on() && released()
-                : open.isPresent() || blindedKeys.size() >= self.cluster().quorum();
+        return open.isPresent() || blindedKeys.size() >= self.cluster().quorum();
     }
 
     /** Whether a validator's shares in this form can go into a combination now. */
     boolean admit(int validator, Form shares) {
         return shares == Form.PLAIN
-                ? released()
+                ? open.isPresent()
                 : blindedKeys.containsKey(validator)
                         && open.map(values -> values.has(validator)).orElse(true);
     }

@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Claim;
@@ -98,7 +97,7 @@ final class Gate {
 
     /** The form of this validator's own shares. They are plain only if its blind missed the unlock. */
     Form ownForm() {
-        return !Prototype.unblinded() && auction.blind(self.validator()).isPresent() ? Form.BLINDED : Form.PLAIN;
+        return auction.blind(self.validator()).isPresent() ? Form.BLINDED : Form.PLAIN;
     }
 
     Optional<Permit> permit(Form form) {
@@ -106,15 +105,13 @@ final class Gate {
             case BLINDED ->
                 Optional.of(blinded)
                         .filter(_ -> self.active() && ownForm() == Form.BLINDED && auction.stage() != Stage.CANCELLED);
-            case PLAIN -> Optional.of(plain).filter(_ -> mayRelease() && blinds.released());
+            case PLAIN ->
+                Optional.of(plain).filter(_ -> mayRelease() && blinds.open().isPresent());
         };
     }
 
     /** The clock counts as well as the log, because 13 liars and one honest vote can put an unlock in the log. */
     boolean mayRelease() {
-        if (Prototype.unblinded()) {
-            return self.active() && blinds.closed();
-        }
         return self.active()
                 && auction.unlock().isPresent()
                 && self.host().wallNs() >= auction.listing().closeNs();

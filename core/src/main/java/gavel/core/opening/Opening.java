@@ -2,7 +2,6 @@ package gavel.core.opening;
 
 import gavel.core.Host.Priority;
 import gavel.core.Peer;
-import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.core.Store;
 import gavel.core.lane.FirmLanes;
@@ -15,10 +14,7 @@ import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.WantRelease;
-import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.KeyShare;
-import gavel.crypto.tdh2.Quorum;
-import gavel.crypto.tdh2.Unblinding;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Stage;
@@ -30,9 +26,7 @@ import gavel.protocol.opening.Opened;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +59,6 @@ public final class Opening {
     private final Unblinder unblinder;
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
-    private final KeyShare key;
-    private final Map<Integer, Scalar> secrets = new TreeMap<>();
-    private boolean secretSent;
     private boolean ticking;
     private boolean stopped;
 
@@ -77,7 +68,6 @@ public final class Opening {
         this.self = self;
         this.auction = auction;
         this.onChange = onChange;
-        this.key = key;
         if (self.shard() == 0) {
             Tables.putReserves(self.store(), auction.id(), auction.reserves());
         }
@@ -88,9 +78,7 @@ public final class Opening {
         Blinds blinds = new Blinds(self, auction);
         Inbox inbox = new Inbox(
                 self.cluster().size(),
-                message -> message.form() == Form.BLINDED
-                        || Prototype.unblinded()
-                        || blinds.open().isPresent());
+                message -> message.form() == Form.BLINDED || blinds.open().isPresent());
         parts = new Parts(self, auction.id(), blinds, new Gate(self, key, auction, blinds), turns, jobs, inbox, chunks);
         sharer = new Sharer(parts, this::review);
         keeper = new Keeper(parts, this::progress);
@@ -129,7 +117,6 @@ public final class Opening {
         parts.blinds().refresh();
         parts.chunks().discover(state -> {
             keeper.load(state);
-            prepare(state);
             progress(state);
         });
         Conditions now = new Conditions(
@@ -145,55 +132,7 @@ public final class Opening {
             opener.advance();
         }
         releaser.advance();
-        if (Prototype.ONE_USE.on() && !secretSent && parts.gate().mayRelease()) {
-            secretSent = true;
-            self.broadcast(new OpeningMessage.Secret(auction.id(), key.secret()));
-        }
         conclude();
-    }
-
-    /** The work that a prototype does on a chunk during bidding. */
-    private void prepare(ChunkState state) {
-        var ciphertexts = state.chunk.ciphertexts();
-        if (Prototype.AHEAD.on() && !parts.blinds().released()) {
-            parts.jobs()
-                    .add(
-                            Jobs.Step.SHARE,
-                            self.validator(),
-                            state.id,
-                            () -> state.held
-                                    ? Optional.empty()
-                                    : Jobs.job(() -> key.shares(ciphertexts), shares -> {
-                                        state.shared = new Shared(auction.id(), state.id, Form.PLAIN, shares);
-                                        review(state);
-                                    }));
-        } else if (Prototype.ONE_USE.on()) {
-            parts.jobs()
-                    .add(
-                            Jobs.Step.ACCEPT,
-                            self.validator(),
-                            state.id,
-                            () -> Jobs.job(
-                                    () -> new Unblinding(
-                                            ciphertexts,
-                                            ciphertexts.u(),
-                                            self.host().random()),
-                                    unblinding -> {
-                                        parts.chunks().lock(state, new ChunkState.Locked(null, unblinding));
-                                        progress(state);
-                                    }));
-        }
-    }
-
-    private void onSecret(int sender, Scalar share) {
-        if (secrets.putIfAbsent(sender, share) == null
-                && secrets.size() == self.cluster().quorum()) {
-            parts.blinds().key = Optional.of(new Quorum(self.cluster().key(), List.copyOf(secrets.keySet()))
-                    .combineScalars(List.copyOf(secrets.values())));
-            parts.turns().restart();
-            unblinder.start(List.copyOf(parts.chunks().locked()));
-            reviewInbox();
-        }
     }
 
     public void onMessage(Peer from, OpeningMessage message) {
@@ -204,7 +143,6 @@ public final class Opening {
         switch (message) {
             case Want want -> serve(self, from, want);
             case WantRelease _ -> releaser.onWant(sender);
-            case OpeningMessage.Secret secret -> onSecret(sender, secret.share());
             case Held held -> unlocker.onHeld(sender, held);
             case OfChunk _, Release _ when parts.turns().isLiar(sender) -> {}
             case Release release -> releaser.onRelease(sender, release);
@@ -287,7 +225,7 @@ public final class Opening {
     /** Votes or hands over the amounts if that was the last chunk, and keeps the timer going while it is needed. */
     private void conclude() {
         unlocker.advance();
-        if (opened == null && parts.blinds().released()) {
+        if (opened == null && parts.blinds().open().isPresent()) {
             parts.chunks().opened().ifPresent(all -> {
                 opened = all;
                 Tables.keep(
@@ -315,10 +253,7 @@ public final class Opening {
             unblinder.takeOver();
             opener.advance();
             opener.tick();
-            if (!Prototype.ONE_USE.on()
-                    && (!Prototype.AHEAD.on() || parts.blinds().released())) {
-                keeper.fetchOverdue();
-            }
+            keeper.fetchOverdue();
             releaser.tick();
         }
         ticking = isWaiting();

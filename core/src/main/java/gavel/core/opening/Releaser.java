@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.WantRelease;
@@ -47,7 +46,7 @@ final class Releaser {
     }
 
     void advance() {
-        if (Prototype.unblinded() || auction.unlock().isEmpty() || isOpen()) {
+        if (auction.unlock().isEmpty() || isOpen()) {
             return;
         }
         SealedBlinds blinds = sealed;

@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import gavel.core.Prototype;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Propose;
@@ -29,8 +28,7 @@ final class Sharer {
 
     /** Does what is now possible about an opener's messages for a chunk that has no combination here. */
     void review(ChunkState state, int opener) {
-        if ((!Prototype.AHEAD.on() || parts.gate().mayRelease())
-                && inbox.peek(opener, state.id, Ask.class).isPresent()) {
+        if (inbox.peek(opener, state.id, Ask.class).isPresent()) {
             state.attend(opener, Ask.class, parts.nowNs());
             if (state.shared != null) {
                 inbox.take(opener, state.id, Ask.class);

@@ -1,7 +1,6 @@
 package gavel.core.opening;
 
 import gavel.core.Peer;
-import gavel.core.Prototype;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.opening.ChunkState.Locked;
@@ -9,6 +8,7 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Elements;
+import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
 import java.time.Duration;
 import java.util.Comparator;
@@ -52,7 +52,7 @@ final class Unblinder {
 
     /** Queues the chunks whose first turn this validator has. */
     void start(List<ChunkState> states) {
-        if (parts.blinds().released()) {
+        if (parts.blinds().open().isPresent()) {
             long able = parts.turns().able();
             states.stream()
                     .filter(state -> state.locked != null && Turns.place(state, able) == 0)
@@ -62,7 +62,7 @@ final class Unblinder {
 
     /** Fills idle workers with the chunks that others have not delivered. */
     void takeOver() {
-        if (!parts.blinds().released() || parts.jobs().busy()) {
+        if (parts.blinds().open().isEmpty() || parts.jobs().busy()) {
             return;
         }
         long able = parts.turns().able();
@@ -81,8 +81,7 @@ final class Unblinder {
     void review(ChunkState state, int sender) {
         if (state.locked == null) {
             parts.inbox().take(sender, state.id, Keys.class);
-        } else if (parts.blinds().released()
-                && parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
+        } else if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
             arrivedNs = parts.nowNs();
             parts.jobs().add(Step.CHECK_KEYS, sender, state.id, () -> check(state, sender));
         }
@@ -104,7 +103,7 @@ final class Unblinder {
         if (locked == null || state.accepting) {
             return Optional.empty();
         }
-        Blinds blinds = parts.blinds();
+        OpenBlinds blinds = parts.blinds().open().orElseThrow();
         state.accepting = true;
         return Jobs.job(
                 () -> {
@@ -125,7 +124,7 @@ final class Unblinder {
             return Optional.empty();
         }
         return parts.inbox().take(sender, state.id, Keys.class).map(Keys::keys).flatMap(keys -> {
-            Blinds blinds = parts.blinds();
+            OpenBlinds blinds = parts.blinds().open().orElseThrow();
             state.accepting = true;
             return Jobs.job(
                     () -> Optional.of(keys)
@@ -146,12 +145,7 @@ final class Unblinder {
         onProgress.accept(state);
     }
 
-    private Scalar blind(Locked locked, Blinds blinds) {
-        if (Prototype.ONE_USE.on()) {
-            // With W = u, the key x u is W - (1 - x) u.
-            return Scalar.ONE.subtract(blinds.key.orElseThrow());
-        }
-        return OpenedChunk.of(locked.combination(), blinds.open().orElseThrow())
-                .blind(self.cluster().key());
+    private Scalar blind(Locked locked, OpenBlinds blinds) {
+        return OpenedChunk.of(locked.combination(), blinds).blind(self.cluster().key());
     }
 }

@@ -28,9 +28,7 @@ final class Unlocker {
     }
 
     void advance() {
-        if (gavel.core.Prototype.unblinded()
-                || !self.active()
-                || auction.unlock().isPresent()) {
+        if (!self.active() || auction.unlock().isPresent()) {
             return;
         }
         if (!blindOffered && auction.blind(self.validator()).isEmpty()) {
