@@ -61,13 +61,12 @@ public final class Supervisor implements AutoCloseable {
 
     /**
      * Begins the day's {@code bad_blind} lies before the processes start. A blind is published at the listing, so at
-     * any time of the day itself this lie would come too late to do anything. The first leader is validator 1.
+     * any time of the day itself this lie would come too late to do anything.
      */
     public void spoilBlinds(Workload workload) {
         for (Fault fault : workload.faults()) {
             if (fault.action() == Fault.Action.LIE && Lie.named(fault.value()) == Lie.BAD_BLIND) {
-                List<Integer> liars =
-                        fault.resolve(1, workload.day().validators()).validators();
+                List<Integer> liars = fault.validators();
                 processes.stream()
                         .filter(process ->
                                 liars.contains(process.folder().peer().validator()))

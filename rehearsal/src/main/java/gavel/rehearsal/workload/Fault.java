@@ -109,6 +109,9 @@ public record Fault(long atMs, Action action, List<Integer> validators, List<Int
         if (action == Action.LIE && !LIES.contains(row.text("value"))) {
             throw row.wrong("value", "one of " + String.join(", ", LIES));
         }
+        if (action == Action.LIE && row.text("value").equals("bad_blind") && !afterLeader.isEmpty()) {
+            throw row.wrong("validators", "numbers, because bad_blind begins before the log has a leader");
+        }
         if (action == Action.SKEW) {
             Workload.millis(row, "value");
         }

@@ -104,13 +104,15 @@ public enum Scenario {
             case SKEW_AHEAD -> s.add(opensMs, SKEW, 0, liars, "60000");
             case SKEW_BEHIND -> s.add(opensMs, SKEW, 0, liars, "-60000");
             case LIARS -> {
-                List<String> lies = List.of("stall", "equivocate", "omit", "late", "bad_shares", "bad_blind");
-                for (int i = 0; i < liars; i++) {
+                List<String> lies = List.of("stall", "equivocate", "omit", "late", "bad_shares");
+                int badBlinds = liars > lies.size() ? 1 : 0;
+                for (int i = 0; i < liars - badBlinds; i++) {
                     s.add(opensMs, LIE, i, 1, lies.get(i % lies.size()));
                 }
+                s.spoilBlinds(all, badBlinds);
             }
             case BAD_SHARES -> s.add(opensMs, LIE, 0, Math.min(few, liars), "bad_shares");
-            case BAD_BLINDS -> s.add(opensMs, LIE, 0, Math.min(few, liars), "bad_blind");
+            case BAD_BLINDS -> s.spoilBlinds(all, Math.min(few, liars));
         }
         return s.faults.stream().sorted(Comparator.comparingLong(Fault::atMs)).toList();
     }
@@ -134,6 +136,15 @@ public enum Scenario {
                 faults.add(new Fault(Math.max(atMs, opensMs), action, List.of(), places, value));
             }
             return this;
+        }
+
+        /** This lie begins before there is a leader to count from, so it goes to the highest numbers. */
+        void spoilBlinds(int all, int count) {
+            if (count > 0) {
+                List<Integer> last =
+                        IntStream.rangeClosed(all - count + 1, all).boxed().toList();
+                faults.add(new Fault(opensMs, LIE, last, List.of(), "bad_blind"));
+            }
         }
 
         /** Some validators come back on other disks, and are then needed for the quorum. */

@@ -80,6 +80,7 @@ class WorkloadTest {
             faults.csv   | at_ms,action,validators,value;0,kill,5,       | validators must be from 1 to 4
             faults.csv   | at_ms,action,validators,value;0,melt,1,       | action must be one of kill, start
             faults.csv   | at_ms,action,validators,value;0,slow,1,0      | value must be from 1 to 100
+            faults.csv   | at_ms,action,validators,value;0,lie,leader,bad_blind | validators must be numbers, because
             """)
     void anErrorNamesTheFileAndTheCause(String file, String lines, String cause) throws IOException {
         Files.writeString(dir.resolve("day.json"), "{\"validators\":4,\"threshold\":3,\"opens_ms\":-9,\"ends_ms\":9}");
