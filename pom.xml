@@ -123,7 +123,7 @@
   </build>
 
   <profiles>
-    <!-- The formatter and Error Prone on all code, and NullAway on source alone. -->
+    <!-- The formatter and Error Prone on all code, and NullAway on source alone. A warning fails the build. -->
     <profile>
       <id>lint</id>
       <build>
@@ -146,6 +146,8 @@
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
+                <arg>-Xlint:-incubating</arg>
+                <arg>-Werror</arg>
               </compilerArgs>
             </configuration>
             <executions>

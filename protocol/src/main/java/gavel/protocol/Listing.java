@@ -17,6 +17,8 @@ public record Listing(String name, long closeNs, List<Lot> lots) {
     private static final Domain ID = new Domain("auction");
 
     /**
+     * One thing for sale.
+     *
      * @param deposit what clients put down unless told otherwise
      * @param lowest with {@code highest}, the range outside which a client takes an amount for a slip
      */

@@ -245,7 +245,7 @@ public final class Parts implements AutoCloseable {
         // Slices are uneven by up to one busy account, and other machines may be slower than this one.
         double bids = plan.settings().bids() * (loadHosts == 1 ? 1.2 : 2.0 / loadHosts);
         long listingMs =
-                (loadHosts == 1 ? 2_500 : 10_000) + plan.workload().lots().size() / 2;
+                (loadHosts == 1 ? 2_500L : 10_000L) + plan.workload().lots().size() / 2;
         return Duration.ofMillis(listingMs + (long) (1000 * bids / SealingRate.measure(cluster)));
     }
 

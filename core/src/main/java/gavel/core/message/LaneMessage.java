@@ -22,7 +22,11 @@ public sealed interface LaneMessage extends Message {
         }
     }
 
-    /** @param batch the digest of the header voted for */
+    /**
+     * A vote, sent to the lane's owner.
+     *
+     * @param batch the digest of the header voted for
+     */
     @Tag(21)
     record Voted(Digest auction, Digest batch, Vote vote) implements LaneMessage {}
 

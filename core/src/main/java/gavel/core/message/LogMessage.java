@@ -28,6 +28,8 @@ public sealed interface LogMessage extends Message {
     }
 
     /**
+     * The leader's block for one height and view.
+     *
      * @param lock the leader's lock, if that is why it proposes this block
      * @param body left out when the proposal is repeated
      */
@@ -56,6 +58,8 @@ public sealed interface LogMessage extends Message {
     }
 
     /**
+     * Where the sender stands in the log.
+     *
      * @param height of the last block applied
      * @param bar empty until the sender votes at all. If it covers the present round, the sender asks for a later view
      * @param asks whether the sender wants a status back

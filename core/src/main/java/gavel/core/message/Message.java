@@ -23,7 +23,11 @@ public sealed interface Message
         return false;
     }
 
-    /** @param active whether the sender has finished recovery */
+    /**
+     * A sign of life, with the sender's clock.
+     *
+     * @param active whether the sender has finished recovery
+     */
     @Tag(1)
     record Heartbeat(long wallNs, boolean active) implements Message {}
 }

@@ -17,7 +17,11 @@ public sealed interface RecoveryMessage extends Message {
     @Tag(2)
     record Ask(Digest nonce, Optional<Boot> boot) implements RecoveryMessage {}
 
-    /** @param refilling whether the sender's own disk was empty and is not yet full again */
+    /**
+     * A peer's answer to a process that is coming back.
+     *
+     * @param refilling whether the sender's own disk was empty and is not yet full again
+     */
     @Tag(3)
     record Tell(Digest nonce, boolean refilling, List<Boot> boots, Optional<Memory> memory)
             implements RecoveryMessage {}

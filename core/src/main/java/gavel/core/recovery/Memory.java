@@ -11,6 +11,8 @@ import java.util.Optional;
 /** What one process tells another that has just started: all that the other may once have vouched for. */
 public record Memory(LogState log, List<OfAuction> auctions) {
     /**
+     * What a peer holds of one unsettled auction.
+     *
      * @param yourReport signed by the one that asks, if it has been seen to seal. Nobody takes over another's seal.
      * @param promises batches above the tips that may yet be certified with a vote from a lost disk
      */

@@ -14,7 +14,11 @@ import java.util.List;
 public record Answers(List<CertifiedHeader> certificates, List<Answer> answers) {
     public sealed interface Answer {}
 
-    /** @param certificate a position in {@link Answers#certificates} */
+    /**
+     * The entry has a receipt.
+     *
+     * @param certificate a position in {@link Answers#certificates}
+     */
     @Tag(1)
     public record Acknowledged(int certificate, MerkleTree.Path path) implements Answer {}
 

@@ -20,7 +20,11 @@ public sealed interface Instruction {
     /** The most accounts in one order. */
     int MAX_ROWS = 50_000;
 
-    /** @param deposit what the account's clients put down on a lot that lists no deposit */
+    /**
+     * One new account.
+     *
+     * @param deposit what the account's clients put down on a lot that lists no deposit
+     */
     record Enrolment(String account, VerifyingKey key, Optional<Money> deposit) {
         public Enrolment {
             Names.check("account", account);
@@ -41,7 +45,11 @@ public sealed interface Instruction {
         }
     }
 
-    /** @param reference the exchange's name for this movement of money, which happens once under that name */
+    /**
+     * Adds money to accounts.
+     *
+     * @param reference the exchange's name for this movement of money, which happens once under that name
+     */
     @Tag(2)
     record Credit(String reference, List<Transfer> transfers) implements Instruction {
         public Credit {
@@ -50,7 +58,11 @@ public sealed interface Instruction {
         }
     }
 
-    /** @param reserves one for each lot, in the listing's order */
+    /**
+     * Opens an auction for bidding.
+     *
+     * @param reserves one for each lot, in the listing's order
+     */
     @Tag(3)
     record ListAuction(Listing listing, List<Ciphertext> reserves) implements Instruction {
         /** The year 2200. Sums of times and waits then stay far from overflow. */
@@ -96,7 +108,11 @@ public sealed interface Instruction {
         }
     }
 
-    /** @param reason public text, which whoever shows it must escape */
+    /**
+     * Ends an auction without a result.
+     *
+     * @param reason public text, which whoever shows it must escape
+     */
     @Tag(7)
     record Cancel(Digest auction, String reason) implements Instruction {
         public static final int MAX_REASON_CHARS = 200;

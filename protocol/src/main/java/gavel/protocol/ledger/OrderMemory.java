@@ -22,7 +22,11 @@ public final class OrderMemory {
     static final int MAX_REFERENCES = 65_536;
     private static final Domain CONTENT = new Domain("reference");
 
-    /** @param height the block that holds the order */
+    /**
+     * An order that is in the log, and what became of it.
+     *
+     * @param height the block that holds the order
+     */
     public record Decided(Digest order, long issuedNs, long height, Outcome outcome) {}
 
     public record Reference(String name, Digest content) {}

@@ -22,7 +22,11 @@ public sealed interface Outcome {
         }
     }
 
-    /** @param culprit the account, auction or reference at fault, or empty */
+    /**
+     * The order was not carried out.
+     *
+     * @param culprit the account, auction or reference at fault, or empty
+     */
     @Tag(5)
     record Refused(Refusal refusal, String culprit) implements Outcome {
         public Refused {

@@ -14,7 +14,11 @@ import java.util.Optional;
 public record BlockHeader(long height, Digest parent, Digest commands, Optional<Decision> decision) {
     private static final Domain ID = new Domain("block");
 
-    /** @param order the order's {@link Order#subject} */
+    /**
+     * What became of the order in a block.
+     *
+     * @param order the order's {@link Order#subject}
+     */
     public record Decision(Digest order, Outcome outcome) {}
 
     public Digest digest() {

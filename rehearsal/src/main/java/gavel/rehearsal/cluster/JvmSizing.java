@@ -24,7 +24,7 @@ public final class JvmSizing {
         }
         int cores = Runtime.getRuntime().availableProcessors();
         return List.of(
-                "-Xmx" + (BASE_HEAP_MB + (bidsPerProcess * HEAP_BYTES_PER_BID >> 20)) + "m",
+                "-Xmx" + (BASE_HEAP_MB + ((bidsPerProcess * HEAP_BYTES_PER_BID) >> 20)) + "m",
                 // Twice a fair share, because the processes are not all busy at the same moment.
                 "-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, Math.ceilDiv(2 * cores, processes))));
     }

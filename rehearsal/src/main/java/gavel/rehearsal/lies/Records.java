@@ -48,6 +48,7 @@ public final class Records {
     }
 
     /** {@code whole}, with each value of this type inside it replaced. What does not change is not copied. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged part is the same object.
     public static <T> Object rewrite(Object whole, Class<T> type, UnaryOperator<T> change) {
         if (type.isInstance(whole)) {
             return change.apply(type.cast(whole));
@@ -93,7 +94,11 @@ public final class Records {
         return values;
     }
 
-    /** @throws MalformedException if the record's constructor refuses the values */
+    /**
+     * Makes a record from its components.
+     *
+     * @throws MalformedException if the record's constructor refuses the values
+     */
     public static Object create(Class<?> type, Object[] values) {
         Class<?>[] types = Arrays.stream(COMPONENTS.get(type))
                 .map(RecordComponent::getType)

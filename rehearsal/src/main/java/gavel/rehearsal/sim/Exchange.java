@@ -114,7 +114,7 @@ final class Exchange {
 
     private void check(Machine door, Order order, OrderReply reply) {
         if (!witness.isHonest(door)
-                || reply.outcome() instanceof Outcome.Refused(Refusal why, var _) && why == Refusal.BUSY) {
+                || (reply.outcome() instanceof Outcome.Refused(Refusal why, var _) && why == Refusal.BUSY)) {
             return;
         }
         Optional<Outcome> said = Optional.of(reply.outcome());

@@ -24,6 +24,8 @@ public final class Sweep {
     private static final int LISTED = 100;
 
     /**
+     * What a run of days came to.
+     *
      * @param daysBySize by quorum and validators, such as "14 of 21"
      * @param failures the first few verdicts
      */
@@ -46,6 +48,8 @@ public final class Sweep {
     private Sweep() {}
 
     /**
+     * Simulates a range of seeds on several threads.
+     *
      * @param goOn asked before each day
      * @param onDay called for one day at a time
      */

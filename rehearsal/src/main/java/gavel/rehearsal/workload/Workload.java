@@ -80,7 +80,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         "bids.csv: row " + bid.row() + " must name a bid of its own account");
             }
         }
-        return owners.length - 1;
+        return owners.length - 1L;
     }
 
     public void write(Path dir) throws IOException {

@@ -54,7 +54,11 @@ public final class Years {
 
     public record Sample(int day, long liveHeapBytes, TendedCluster.Start restart) {}
 
-    /** @param emptyDisks one for each process, in the order replaced */
+    /**
+     * What was measured over the whole run.
+     *
+     * @param emptyDisks one for each process, in the order replaced
+     */
     public record Figures(List<Sample> samples, List<TendedCluster.Start> emptyDisks) {}
 
     private final Plan plan;

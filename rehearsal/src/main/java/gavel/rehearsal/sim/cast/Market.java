@@ -170,12 +170,13 @@ public final class Market {
 
         /** Someone else's ciphertext, perhaps another auction's or a reserve, under a good signature. */
         private void addCopy(Bidder bidder, Ciphertext copied) {
-            ByteBuffer bytes = blank(bidder)
+            byte[] bytes = blank(bidder);
+            ByteBuffer.wrap(bytes)
                     .putLong(Entries.DEPOSIT_AT, DEPOSIT.cents() + bids.size())
                     .put(Entries.U_AT, copied.u().bytes())
                     .put(Entries.BODY_AT, copied.body())
                     .put(Entries.PROOF_AT, copied.proof().bytes());
-            add(bidder, sealer.sign(bytes.array(), List.of(bidder)), false, Amounts.UNOPENABLE);
+            add(bidder, sealer.sign(bytes, List.of(bidder)), false, Amounts.UNOPENABLE);
         }
 
         /** An earlier auction's entry, byte for byte. */
@@ -192,22 +193,21 @@ public final class Market {
         }
 
         private void addUnopenable(Bidder bidder) {
-            ByteBuffer bytes = blank(bidder);
+            byte[] bytes = blank(bidder);
             byte[] noise = new byte[Amounts.SIZE];
             dice.nextBytes(noise);
             Tdh2.Labeller labeller = (_, u, body) -> {
-                bytes.put(Entries.U_AT, u.bytes()).put(Entries.BODY_AT, body);
-                return Labels.bid(new Entries(bytes.array()).slot(sealer.auction(), bidder.shard(), 0));
+                ByteBuffer.wrap(bytes).put(Entries.U_AT, u.bytes()).put(Entries.BODY_AT, body);
+                return Labels.bid(new Entries(bytes).slot(sealer.auction(), bidder.shard(), 0));
             };
             Ciphertext ciphertext =
                     Tdh2.seal(cluster.key(), List.of(noise), labeller, dice).getFirst();
-            bytes.put(Entries.PROOF_AT, ciphertext.proof().bytes());
-            add(bidder, sealer.sign(bytes.array(), List.of(bidder)), true, Amounts.UNOPENABLE);
+            ByteBuffer.wrap(bytes).put(Entries.PROOF_AT, ciphertext.proof().bytes());
+            add(bidder, sealer.sign(bytes, List.of(bidder)), true, Amounts.UNOPENABLE);
         }
 
-        private ByteBuffer blank(Bidder bidder) {
-            return ByteBuffer.wrap(
-                    sealer.bids(List.of(draft(bidder, Optional.empty())), dice).bytes());
+        private byte[] blank(Bidder bidder) {
+            return sealer.bids(List.of(draft(bidder, Optional.empty())), dice).bytes();
         }
 
         private void add(Bidder bidder, Entries entry, boolean proved, long cents) {

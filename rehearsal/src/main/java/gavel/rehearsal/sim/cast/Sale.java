@@ -9,7 +9,11 @@ import java.util.List;
 
 /** One auction, with all that anyone will try to put into it. */
 public record Sale(Digest id, Listing listing, List<Reserve> reserves, List<Bid> bids) {
-    /** @param cents {@link Amounts#UNOPENABLE} if it was not sealed for its lot */
+    /**
+     * A lot's reserve, with the amount that only the simulator knows.
+     *
+     * @param cents {@link Amounts#UNOPENABLE} if it was not sealed for its lot
+     */
     public record Reserve(Ciphertext sealed, long cents) {}
 
     /** The close on the agenda's time scale. */

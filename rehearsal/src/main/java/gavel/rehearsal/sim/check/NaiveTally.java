@@ -47,7 +47,8 @@ final class NaiveTally {
             lots.add(decide(sale, lot));
         }
         rows = counted.values().stream()
-                .sorted(Comparator.comparing((Copy copy) -> copy.bid().entry().lot(0))
+                .sorted(Comparator.comparingInt(
+                                (Copy copy) -> copy.bid().entry().lot(0))
                         .thenComparing(Copy::rank))
                 .map(copy -> row(sale, copy))
                 .toList();
@@ -118,7 +119,8 @@ final class NaiveTally {
         Optional<Offer> winner = copies.stream()
                 .filter(copy -> statuses.get(copy.bid().slot()) == Status.LOST)
                 .filter(copy -> reserve != Amounts.UNOPENABLE && copy.bid().cents() >= reserve)
-                .min(Comparator.comparing((Copy copy) -> -copy.bid().cents()).thenComparing(Copy::rank))
+                .min(Comparator.comparingLong((Copy copy) -> -copy.bid().cents())
+                        .thenComparing(Copy::rank))
                 .map(copy -> new Offer(
                         copy.bid().slot(),
                         account(copy.bid()),

@@ -1,0 +1,2 @@
+/** Everything that validators send each other. */
+package gavel.core.message;

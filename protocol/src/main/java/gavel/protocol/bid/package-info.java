@@ -1,0 +1,2 @@
+/** Entries as they are signed, their slots and labels, and sealing them. */
+package gavel.protocol.bid;

@@ -1,0 +1,2 @@
+/** Votes and certificates, which lanes, the log and results all share. */
+package gavel.protocol.quorum;
