@@ -132,6 +132,24 @@ class AdmissionTest {
     }
 
     @Test
+    void withoutAQuorumInEarshotABidIsRefusedForThatAndHoldsNothing() {
+        bench.host.runMs(1_500);
+        bench.self.liveness().heard(2);
+        assertThat(bench.submitUnheard(bid(1)).getFirst().answers()).containsExactly(Request.refusal(Reason.NO_QUORUM));
+        assertThat(bench.lanes.heldCents(0)).isZero();
+        bench.self.liveness().heard(3);
+        bench.submitUnheard(bid(1));
+        assertThat(bench.round().entries().count()).isOne();
+    }
+
+    @Test
+    void aStalledLaneWhosePeersHaveGoneSilentSaysNoQuorum() {
+        bench.submit(bid(1));
+        bench.host.runMs(1_500);
+        assertThat(bench.submitUnheard(bid(1)).getFirst().answers()).containsExactly(Request.refusal(Reason.NO_QUORUM));
+    }
+
+    @Test
     void aBurstIsBulkAndAForgingConnectionIsSuspectButNobodyElseIs() {
         Triage triage = new Triage(bench.host);
         for (int i = 0; i < 100; i++) {

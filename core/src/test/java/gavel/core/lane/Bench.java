@@ -114,6 +114,11 @@ final class Bench {
     /** Submits as a client. The list gets the reply when there is one. */
     List<Answers> submit(Entries entries) {
         self.shardPeers().forEach(peer -> self.liveness().heard(peer.validator()));
+        return submitUnheard(entries);
+    }
+
+    /** The same without the sign of life from every peer. */
+    List<Answers> submitUnheard(Entries entries) {
         List<Answers> replies = new ArrayList<>();
         lanes.submit(entries, 1, replies::add);
         host.runMs(10);
