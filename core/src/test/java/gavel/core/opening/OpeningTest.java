@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import gavel.core.NetworkedHost;
 import gavel.core.Peer;
-import gavel.core.TestHost;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
@@ -143,7 +143,7 @@ class OpeningTest {
 
     @Test
     void aValidatorWithASlowClockOpensFromTheOthers() {
-        all.member(2).host.setClockAhead(Duration.ofMinutes(-1));
+        all.member(2).host.skewNs = Duration.ofMinutes(-1).toNanos();
         all.close();
         all.assertOpensWithin(ofSeconds(1));
     }
@@ -226,7 +226,7 @@ class OpeningTest {
             lossy.agenda.runFor(ofMillis(lossy.random.nextInt(300)));
             Openings.Member victim = lossy.member(1 + lossy.random.nextInt(7));
             victim.host.crash();
-            victim.disk = lossy.random.nextBoolean() ? TestHost.emptyDisk() : victim.disk;
+            victim.disk = lossy.random.nextBoolean() ? NetworkedHost.emptyDisk() : victim.disk;
             victim.start();
         }
         lossy.crash(1, 6);

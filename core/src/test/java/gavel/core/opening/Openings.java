@@ -2,10 +2,11 @@ package gavel.core.opening;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.Agenda;
 import gavel.core.Liveness;
+import gavel.core.NetworkedHost;
 import gavel.core.Peer;
 import gavel.core.Self;
-import gavel.core.TestHost;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
@@ -37,8 +38,8 @@ final class Openings {
 
     final class Member {
         final int number;
-        NavigableMap<byte[], byte[]> disk = TestHost.emptyDisk();
-        TestHost host;
+        NavigableMap<byte[], byte[]> disk = NetworkedHost.emptyDisk();
+        NetworkedHost host;
         Self self;
         Opening opening;
         boolean retired;
@@ -48,18 +49,18 @@ final class Openings {
         }
 
         void start() {
-            host = new TestHost(agenda, random, disk, (to, message) -> send(number, to.validator(), message));
+            host = new NetworkedHost(agenda, random, disk, (to, message) -> send(number, to.validator(), message));
             self = new Self(day.cluster, new Peer(number, 0), day.identities.get(number - 1), host);
             self.activate();
             living().forEach(other -> {
-                TestHost.heartbeat(self, other.number);
-                TestHost.heartbeat(other.self, number);
+                NetworkedHost.heartbeat(self, other.number);
+                NetworkedHost.heartbeat(other.self, number);
             });
             opening =
                     new Opening(self, day.share(number), auction, lanes, command -> submit(number, command), () -> {});
             host.after(Duration.ZERO, opening::advance);
             self.repeat(Liveness.HEARTBEAT, () -> {
-                living().forEach(other -> TestHost.heartbeat(other.self, number));
+                living().forEach(other -> NetworkedHost.heartbeat(other.self, number));
                 return true;
             });
         }
@@ -81,7 +82,7 @@ final class Openings {
 
     final Day day;
     final Random random;
-    final TestHost.Agenda agenda = new TestHost.Agenda();
+    final Agenda agenda = new Agenda();
     final Auction auction;
     final List<Sent> traffic = new ArrayList<>();
 

@@ -1,0 +1,66 @@
+package gavel.core;
+
+import gavel.core.message.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One boot of a process that shares its {@link Agenda} with its peers. Its jobs take a random time. */
+public final class NetworkedHost extends VirtualHost {
+    private final BiConsumer<Peer, Message> network;
+    private int slowdown = 1;
+    private boolean crashed;
+
+    public NetworkedHost(
+            Agenda agenda, Random random, NavigableMap<byte[], byte[]> disk, BiConsumer<Peer, Message> network) {
+        super(agenda, random, disk);
+        this.network = network;
+    }
+
+    /** Tells {@code self} that another validator is alive and voting. */
+    public static void heartbeat(Self self, int from) {
+        self.liveness().heard(from);
+        self.liveness().heartbeat(from, self.host().wallNs(), true);
+    }
+
+    /** Makes every job take so many times as long. */
+    public void starve(int times) {
+        slowdown = times;
+    }
+
+    public void crash() {
+        crashed = true;
+    }
+
+    public boolean crashed() {
+        return crashed;
+    }
+
+    @Override
+    public void after(Duration delay, Runnable action) {
+        agenda.after(delay, () -> {
+            if (!crashed) {
+                action.run();
+            }
+        });
+    }
+
+    @Override
+    public void send(List<Peer> to, Message message) {
+        to.forEach(peer -> network.accept(peer, message));
+    }
+
+    @Override
+    public void afterSync(Runnable action) {
+        after(Duration.ofMillis(1), action);
+    }
+
+    @Override
+    public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
+        after(Duration.ofMillis(1 + random().nextInt(5)).multipliedBy(slowdown), () -> then.accept(job.get()));
+    }
+}
