@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads request bodies. Large ones share a budget and have a deadline, so that slow senders cannot fill the heap. Small
- * ones need neither, so those senders cannot crowd out a bid.
+ * ones have neither, so those senders cannot crowd out a bid: the server bounds their number.
  */
 final class Bodies {
     private static final int SMALL_BYTES = 4096;

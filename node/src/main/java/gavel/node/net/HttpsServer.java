@@ -33,8 +33,11 @@ public final class HttpsServer implements AutoCloseable {
     private static final int RESERVED_FILES = 1_500;
 
     private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+    /** An unfinished request holds its headers, and 4 KiB of body that no route has a budget for. */
+    private static final int HEAP_BYTES_PER_UNFINISHED = 64 << 10;
 
     private final Site site;
+    private final Unfinished unfinished;
     private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
     private final long maxConnections = maxConnections();
     private final AtomicInteger connections = new AtomicInteger();
@@ -46,7 +49,12 @@ public final class HttpsServer implements AutoCloseable {
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
 
     public HttpsServer(Site site) {
+        this(site, Math.max(MAX_STREAMS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED));
+    }
+
+    HttpsServer(Site site, long mostUnfinished) {
         this.site = site;
+        this.unfinished = new Unfinished(mostUnfinished);
     }
 
     /** Opens the port. {@code routes} is called once for each event loop. */
@@ -59,7 +67,10 @@ public final class HttpsServer implements AutoCloseable {
                     .connectionHandler(this::admit)
                     // A client that hangs up or fails its handshake is no news, and could fill the log.
                     .exceptionHandler(_ -> {})
-                    .requestHandler(router)
+                    .requestHandler(request -> {
+                        unfinished.watch(request);
+                        router.handle(request);
+                    })
                     .listen();
         };
         try {
@@ -89,7 +100,10 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     private void admit(HttpConnection connection) {
-        connection.exceptionHandler(_ -> {}).closeHandler(_ -> connections.decrementAndGet());
+        connection.exceptionHandler(_ -> {}).closeHandler(_ -> {
+            connections.decrementAndGet();
+            unfinished.forget(connection);
+        });
         if (connections.incrementAndGet() > maxConnections) {
             var _ = connection.close();
         }

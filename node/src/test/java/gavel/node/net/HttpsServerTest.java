@@ -1,0 +1,122 @@
+package gavel.node.net;
+
+import static gavel.node.LocalRoster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Peer;
+import gavel.node.LocalRoster;
+import gavel.protocol.file.PinnedTrust;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnectOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.TrustOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class HttpsServerTest {
+    private static final int MOST_UNFINISHED = 20;
+
+    private final Vertx vertx = Vertx.vertx();
+    private final AtomicInteger arrived = new AtomicInteger();
+    private final Set<HttpClientConnection> closed = ConcurrentHashMap.newKeySet();
+    private Site site;
+    private HttpsServer server;
+    private HttpClientAgent agent;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+        server = new HttpsServer(site, MOST_UNFINISHED);
+        server.listen(router -> router.route().handler(http -> {
+            arrived.incrementAndGet();
+            if (http.request().path().equals("/refused")) {
+                http.response().setStatusCode(404).end();
+            } else {
+                http.request().endHandler(_ -> http.response().end());
+            }
+        }));
+        agent = vertx.createHttpClient(new HttpClientOptions()
+                .setProtocolVersion(HttpVersion.HTTP_2)
+                .setSsl(true)
+                .setUseAlpn(true)
+                .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(site.roster())))
+                .setVerifyHost(false));
+    }
+
+    @AfterEach
+    void stop() {
+        vertx.close().await();
+        server.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/read", "/refused"})
+    void theConnectionWithTheMostUnfinishedRequestsMakesRoomForAnother(String path) throws Exception {
+        HttpClientConnection greedy = connect();
+        for (int i = 0; i < MOST_UNFINISHED; i++) {
+            begin(greedy, path);
+        }
+        await("every request arrives", () -> arrived.get() == MOST_UNFINISHED);
+        assertThat(closed).isEmpty();
+
+        assertThat(finish(begin(connect(), "/read"))).isEqualTo(200);
+        await("the greedy connection is closed", () -> closed.contains(greedy));
+        assertThat(closed).hasSize(1);
+    }
+
+    @Test
+    void finishedRequestsDoNotCount() {
+        HttpClientConnection busy = connect();
+        for (int i = 0; i < 2 * MOST_UNFINISHED; i++) {
+            assertThat(finish(begin(busy, "/read"))).isEqualTo(200);
+            assertThat(finish(begin(busy, "/refused"))).isEqualTo(404);
+            assertThat(finish(request(busy, HttpMethod.GET, "/refused"))).isEqualTo(404);
+        }
+        assertThat(closed).isEmpty();
+    }
+
+    private HttpClientConnection connect() {
+        var endpoint = site.endpoint(site.self());
+        HttpClientConnection connection = agent.connect(
+                        new HttpConnectOptions().setHost(endpoint.host()).setPort(endpoint.apiPort()))
+                .await();
+        connection.exceptionHandler(_ -> {}).closeHandler(_ -> closed.add(connection));
+        return connection;
+    }
+
+    private static HttpClientRequest begin(HttpClientConnection connection, String path) {
+        HttpClientRequest request = request(connection, HttpMethod.POST, path).setChunked(true);
+        request.write("part of a body").await();
+        return request;
+    }
+
+    private static HttpClientRequest request(HttpClientConnection connection, HttpMethod method, String path) {
+        return connection
+                .request(new RequestOptions().setMethod(method).setURI(path))
+                .await()
+                .exceptionHandler(_ -> {});
+    }
+
+    private static int finish(HttpClientRequest request) {
+        request.end().await();
+        return request.response().map(HttpClientResponse::statusCode).await();
+    }
+}
