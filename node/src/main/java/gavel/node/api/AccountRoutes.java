@@ -124,7 +124,9 @@ final class AccountRoutes {
     private Balance balance(int number) {
         Account account = backend.ledger().account(number);
         long heldCents = backend.validator().heldCents(number);
-        return Balance.of(account, new Money(Math.min(heldCents, account.free().cents())));
+        // Not capped at the free funds: a waiting payout leaves its money to the auctions listed before it.
+        return Balance.of(
+                account, new Money(Math.min(heldCents, account.balance().cents())));
     }
 
     private List<AccountInfo.Admission> admissions(Account account) {

@@ -10,7 +10,8 @@ import java.util.Optional;
  *
  * @param deposit what its clients put down on a lot that lists no deposit
  * @param funds what it can bid with, held or not. Payouts that wait for an auction are left out
- * @param held its deposits in unsettled auctions. Before a close entry, that is one validator's view
+ * @param held its deposits in unsettled auctions. Before a close entry, that is one validator's view. It can
+ *     exceed {@code funds} while a payout waits
  * @param charged all that it has ever paid for lots
  */
 public record Balance(
