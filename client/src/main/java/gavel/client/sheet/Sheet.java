@@ -66,7 +66,13 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         }
     }
 
-    private record Header(Grid grid, long number, List<String> headings) {}
+    private record Header(Grid grid, long number, List<String> headings) {
+        boolean isRepeatedBy(Grid.Line line) {
+            return line.cells().size() == headings.size()
+                    && IntStream.range(0, headings.size())
+                            .allMatch(i -> heading(line.cell(i)).equals(headings.get(i)));
+        }
+    }
 
     private static List<Grid> grids(byte[] file) throws IOException {
         byte[] signature = Arrays.copyOf(file, SIGNATURE_BYTES);
@@ -151,6 +157,8 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         List<Grid.Line> body;
         try (Stream<Grid.Line> lines = header.grid().lines().get()) {
             body = lines.filter(line -> line.number() > header.number() && !line.isEmpty())
+                    // Files that were joined end to end repeat the header.
+                    .filter(line -> !header.isRepeatedBy(line))
                     .limit(MAX_ROWS + 1)
                     .toList();
         }

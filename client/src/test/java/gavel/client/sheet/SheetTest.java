@@ -34,6 +34,7 @@ class SheetTest {
         return Stream.of(
                 "lot,amount,reference\n007,1234.5,Müller €".getBytes(UTF_8),
                 "\uFEFFlot, amount, reference\r007, \"1,234.50\", Mu\u0308ller\u00a0€\r".getBytes(UTF_8),
+                "lot,amount,reference\nLot,Amount,Reference\n007,1234.5,Müller €".getBytes(UTF_8),
                 "sep=;\r\nGebote, \"März\";;\r\n;;\r\nReference;LOT ;Amount (EUR);\r\n\r\nMüller €;007;1.234,50 €;\r\n;;;\r\n"
                         .getBytes(Charset.forName("windows-1252")),
                 "\uFEFFlot\tnote\tamount\treference\r\n007\ta;b,c\t1234,5\t\"Müller\n€\"\r\n".getBytes(UTF_16LE),
