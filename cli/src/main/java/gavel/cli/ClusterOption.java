@@ -10,7 +10,7 @@ public final class ClusterOption {
             names = "--cluster",
             paramLabel = "FILE",
             defaultValue = "${env:GAVEL_CLUSTER:-cluster.json}",
-            description = "The cluster file.")
+            description = "The cluster file. Default: GAVEL_CLUSTER, or else cluster.json.")
     private Path file;
 
     public Cluster read() {

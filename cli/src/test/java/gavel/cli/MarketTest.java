@@ -99,6 +99,8 @@ class MarketTest {
         ok("bid send %s", bids);
         assertThat(json("bid list").findValuesAsText("state")).containsExactly("replaced", "withdrawn", "acknowledged");
         assertThat(refused("bid withdraw north")).contains("2 bids answer to");
+        assertThat(refused("bid place north 30 --reference b")).contains("then withdrawn", "new --reference");
+        assertThat(refused("bid place north 20 --reference a")).contains("then replaced");
         assertThat(refused("bid replace b 35")).contains("withdrawn");
         assertThat(refused("bid place north 26 --reference a")).contains("already placed at 25.00");
     }
@@ -164,6 +166,16 @@ class MarketTest {
                 .contains("more than the account has free");
         assertThat(ok("exchange accounts --csv")).contains("\nmoney,7003.00,");
         assertThat(ok("exchange ready")).contains("4 of 4 validators are ready");
+    }
+
+    @Test
+    void aWaitingPayoutHidesNoDepositFromTheCheckOfFunds() throws IOException {
+        open("drain");
+        ok("bid place south 20 --deposit 9000");
+        ok("exchange pay-out %s", file("drain", "account,amount\ndrain,9500\n"));
+        assertThat(json("account show").path("balance").path("held").asText()).isEqualTo("9000.00");
+        assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
+        ok("exchange cancel drain --reason Done");
     }
 
     private void enrol(String account) throws IOException {

@@ -109,7 +109,7 @@ final class AccountOrders {
             description = "Bar an account from the auctions listed from now on.",
             footer = "  gavel exchange suspend hydro")
     static final class Suspend extends ExchangeAction {
-        @Parameters(paramLabel = "ACCOUNT")
+        @Parameters(paramLabel = "ACCOUNT", description = "The account's name.")
         private String account;
 
         @Override
@@ -127,7 +127,7 @@ final class AccountOrders {
             description = "End a suspension, for the auctions listed from now on.",
             footer = "  gavel exchange readmit hydro")
     static final class Readmit extends ExchangeAction {
-        @Parameters(paramLabel = "ACCOUNT")
+        @Parameters(paramLabel = "ACCOUNT", description = "The account's name.")
         private String account;
 
         @Override
@@ -146,7 +146,7 @@ final class AccountOrders {
             footer =
                     "  gavel exchange change-key hydro 3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29")
     static final class ChangeKey extends ExchangeAction {
-        @Parameters(index = "0", paramLabel = "ACCOUNT")
+        @Parameters(index = "0", paramLabel = "ACCOUNT", description = "The account's name.")
         private String account;
 
         @Parameters(

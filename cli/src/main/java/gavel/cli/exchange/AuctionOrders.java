@@ -88,7 +88,7 @@ final class AuctionOrders {
     @Command(
             name = "postpone",
             description = "Cancel an auction and list it again with a new close. Traders then run 'gavel bid again'.",
-            footer = "  gavel exchange postpone lots.xlsx --name 2027-03-01 --close '2027-03-01 13:00 Europe/Berlin' "
+            footer = "  gavel exchange postpone lots.xlsx --name 2027-03-01 --close 2027-03-01T13:00+01:00 "
                     + "--reason 'Grid fault'")
     static final class Postpone extends Offering {
         @Option(names = "--reason", required = true, paramLabel = "TEXT", description = REASON)

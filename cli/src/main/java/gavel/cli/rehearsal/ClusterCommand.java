@@ -26,6 +26,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = "Run a cluster of validator processes on this machine, to try things on.",
+        footerHeading = "%nExample:%n",
+        footer = "  gavel cluster up --validators 4",
         subcommands = {ClusterCommand.Up.class, ClusterCommand.Show.class, ClusterCommand.Down.class})
 public final class ClusterCommand {
     /** Where the cluster's keys, data and logs are. */

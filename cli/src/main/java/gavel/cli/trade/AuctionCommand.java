@@ -170,7 +170,7 @@ public final class AuctionCommand {
             description = "Show one lot's revealed set in rank order, verified to be complete.",
             footer = "  gavel auction rows north-1")
     static final class Rows extends ClusterAction {
-        @Parameters(paramLabel = "LOT")
+        @Parameters(paramLabel = "LOT", description = "As 'gavel auction lots' names it.")
         private String lot;
 
         @Mixin

@@ -47,8 +47,9 @@ abstract class Placing extends TraderAction {
                         || wishes.size() <= MOST_SHOWN
                         || bid.rank().isEmpty())
                 .toList();
-        String repeats =
-                placed.repeats() == 0 ? "" : " " + placed.repeats() + " had been given before, and count once.";
+        String repeats = placed.repeats() == 0
+                ? ""
+                : " " + placed.repeats() + " had been given before, and none was placed twice.";
         table.print(
                 this,
                 placed,
@@ -71,7 +72,7 @@ abstract class Placing extends TraderAction {
             description = "Seal one bid on this machine, send it, and verify its receipt.",
             footer = "  gavel bid place north-1 1234.50 --deposit 5000 --account hydro")
     static final class One extends Placing {
-        @Parameters(index = "0", paramLabel = "LOT")
+        @Parameters(index = "0", paramLabel = "LOT", description = "As 'gavel auction lots' names it.")
         private String lot;
 
         @Parameters(index = "1", paramLabel = "AMOUNT", description = "Such as 1234.50 or 1234,50.")
@@ -90,11 +91,18 @@ abstract class Placing extends TraderAction {
         protected Exit run(Client client, Trader trader) {
             Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference);
             Bids.Placed placed = trader.bids(which.open(client)).place(List.of(wish), force.on, Progress.NONE);
-            print(
-                    placed.bids().getFirst(),
-                    out -> out.println(BidCommand.line(placed.bids().getFirst())));
+            OwnBid bid = placed.bids().getFirst();
+            if (bid.state() == OwnBid.State.WITHDRAWN || bid.state() == OwnBid.State.REPLACED) {
+                // Whoever places one bid wants it to stand, and would take exit code 0 to mean that it does.
+                throw new Failure(
+                        Exit.BAD_INPUT,
+                        "nothing was sent: this bid was given before and then " + bid.describe()
+                                + ". To place it afresh, give a new --reference");
+            }
+            print(bid, out -> out.println(BidCommand.line(bid)));
             if (placed.repeats() > 0) {
-                note("This bid had been given before, and counts once. For a further one, give a new --reference.");
+                note(
+                        "This bid had been given before, and was not placed twice. For a further one, give a new --reference.");
             }
             return finish(placed);
         }

@@ -29,7 +29,8 @@ record Families(BidStore store) {
             throw new IllegalArgumentException(
                     named.isEmpty()
                             ? "no bid has the reference, lot or slot " + Texts.quote(name)
-                            : "%d bids answer to %s: name one by its slot".formatted(named.size(), Texts.quote(name)));
+                            : "%d bids answer to %s: name one by its slot or a reference of its own"
+                                    .formatted(named.size(), Texts.quote(name)));
         }
         return named.getFirst();
     }
