@@ -15,7 +15,7 @@ final class Pace {
     private static final long SLOWEST_NS = 8 * FASTEST_NS;
 
     /** Voting may take one part in this many of the core thread's time. */
-    private static final int PARTS = 5;
+    private static final int PARTS = 3;
 
     private static final int SMOOTHING = 64;
 

@@ -76,8 +76,12 @@ final class Jobs {
         return running.contains(new Key(new Line(step, sender), subject));
     }
 
-    /** Whether a new job would have to wait. */
+    /** Whether a new job would have to wait. While one job's end is being handled, its place is already spoken for. */
     boolean busy() {
+        return isFull() || !waiting.isEmpty();
+    }
+
+    private boolean isFull() {
         // Twice the workers, so that none stands idle while the core thread hands out the next job.
         return running.size() >= 2 * host.workers();
     }
@@ -93,7 +97,7 @@ final class Jobs {
     }
 
     private void startMore() {
-        while (!busy() && !waiting.isEmpty()) {
+        while (!isFull() && !waiting.isEmpty()) {
             Line line =
                     waiting.containsKey(urgent) ? urgent : waiting.firstEntry().getKey();
             SequencedMap<Record, Plan> plans = Objects.requireNonNull(waiting.remove(line));

@@ -31,11 +31,13 @@ public final class Workers implements AutoCloseable {
                 Niceness.raise(niceness(priority));
                 loop.run();
             });
+            // Niceness does not help where two "cores" are one core's threads, so half are kept clear of work ahead.
+            int threads = priority == Priority.BACKGROUND ? Math.ceilDiv(count, 2) : count;
             pools.put(
                     priority,
                     new ThreadPoolExecutor(
-                            count,
-                            count,
+                            threads,
+                            threads,
                             0,
                             TimeUnit.SECONDS,
                             new LinkedBlockingQueue<>(),
