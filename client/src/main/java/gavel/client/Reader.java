@@ -43,6 +43,8 @@ import java.util.stream.IntStream;
  * rest is the word of 2q - n validators. A future fails with a {@link ClusterException}.
  */
 public final class Reader {
+    private static final int ROW_STREAMS = 16;
+
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
     private static final int RETRY_MS = 100;
 
@@ -195,12 +197,16 @@ public final class Reader {
     }
 
     /**
-     * Gives {@code sink} every row of one shard, one run at a time: by lot, and in each lot by rank. Completes after the
-     * last.
+     * Gives {@code sink} every row of one shard, in runs. A lot's runs come in rank order, but several lots
+     * are read at once, from several threads. Completes after the last.
      */
     public CompletableFuture<Void> rows(CertifiedResult result, int shard, Consumer<List<RevealedRow>> sink) {
         List<LotResult> lots = result.result().lots();
-        return new Revealed(client, result.result().summary()).rows(shard, 0, lots.size() - 1, lots::get, sink);
+        Revealed revealed = new Revealed(client, result.result().summary());
+        int step = Math.ceilDiv(lots.size(), ROW_STREAMS);
+        return CompletableFuture.allOf(IntStream.iterate(0, lot -> lot < lots.size(), lot -> lot + step)
+                .mapToObj(lot -> revealed.rows(shard, lot, Math.min(lot + step, lots.size()) - 1, lots::get, sink))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /**

@@ -54,6 +54,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -178,7 +179,7 @@ class ApiTest {
 
     @Test
     void theRevealedSetIsTheSameByLotAndInBulk() {
-        List<RevealedRow> bulk = new ArrayList<>();
+        List<RevealedRow> bulk = new CopyOnWriteArrayList<>();
         reader.rows(result, 0, bulk::addAll).join();
         assertThat(bulk)
                 .hasSize(BIDS)
