@@ -32,6 +32,12 @@ class FuzzTest {
         Integer seconds = Integer.getInteger("fuzz.seconds");
         Path log = folder.resolve("jazzer.log");
         Process jazzer = new ProcessBuilder(
+                        // libFuzzer limits its peak memory, and on Linux a process that this JVM starts inherits this
+                        // JVM's peak. One that a shell forks does not.
+                        "sh",
+                        "-c",
+                        "\"$@\"; exit $?",
+                        "sh",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
                         "-XX:+EnableDynamicAgentLoading",
@@ -61,7 +67,7 @@ class FuzzTest {
                     .isZero();
             assertThat(lines).anyMatch(line -> line.matches("Done \\d+ runs.*"));
         } finally {
-            jazzer.destroyForcibly();
+            jazzer.descendants().forEach(ProcessHandle::destroyForcibly);
         }
     }
 
