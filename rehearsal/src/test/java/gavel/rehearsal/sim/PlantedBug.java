@@ -34,7 +34,7 @@ record PlantedBug(String name, String symptom, List<Integer> likelySeeds, List<P
                     .in("protocol.lane.Receipt", "header.previous().root()", "header.root()")
                     .in("protocol.lane.Receipt", "header.number() - 1", "header.number()")
                     .in("protocol.lane.Receipt", "header.previous().stampNs()", OWN_STAMP),
-            bug("a vote before fsync", RECEIPTS_ARE_REVEALED, 58, 171, 263, 282, 258, 295, 101, 148, 28)
+            bug("a vote before fsync", RECEIPTS_ARE_REVEALED, 58, 118, 71, 263, 282, 258, 295, 101, 148, 28)
                     .in(
                             "core.lane.Voter",
                             "self.store().afterSync(() -> send(proposals, votes));",
@@ -77,9 +77,14 @@ record PlantedBug(String name, String symptom, List<Integer> likelySeeds, List<P
                             "check(Unlock unlock)",
                             "check(List<gavel.protocol.opening.Blind> all)")
                     .in("core.opening.Releaser", "unlock.blinds()", "all"),
+            bug(
+                            "a release before its maker's clock",
+                            SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
+                            11)
+                    .in("core.opening.Gate", "&& self.host().wallNs() >= auction.listing().closeNs()", ""),
             bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 31, 16, 26)
                     .in("core.opening.Unlocker", "parts.chunks().allHeld()", "auction.cut(self.shard()).isPresent()"),
-            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of")
+            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of", 6)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""));
 
     boolean isShownBy(String verdict) {
