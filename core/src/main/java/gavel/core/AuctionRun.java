@@ -91,7 +91,7 @@ final class AuctionRun {
 
     /** From the close entry on, an earlier boot may have vouched for the rows as well as the batches. */
     boolean isRefilled() {
-        return auction.stage() == Stage.OPEN ? lanes.refilled() : tallying.finished();
+        return auction.stage() == Stage.OPEN ? lanes.refilled() && lanes.holdsVotesInFlight() : tallying.finished();
     }
 
     /** Whether a settled auction can leave memory. */

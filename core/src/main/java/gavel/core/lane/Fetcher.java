@@ -5,6 +5,7 @@ import gavel.core.Self;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
@@ -49,6 +50,21 @@ final class Fetcher {
                 .map(lane -> new LaneMessage.Height(lane.id(), lane.height()))
                 .toList();
         self.send(self.liveness().nextOther(), new LaneMessage.Have(replica.auction(), heights));
+    }
+
+    /** Asks again for each inherited promise's batch. Turns could fall in step with other requests and skip a peer. */
+    void askForPromised() {
+        for (Lane lane : replica.lanes()) {
+            for (BatchHeader header : lane.unheldPromises()) {
+                List<Integer> living = self.liveness().living();
+                askFor(header, living.get(self.host().random().nextInt(living.size())));
+            }
+        }
+    }
+
+    void askFor(BatchHeader header, int peer) {
+        int number = header.number();
+        self.send(peer, new LaneMessage.Fetch(replica.auction(), header.lane(), number, header.digest(), number));
     }
 
     void onHave(int sender, LaneMessage.Have have) {

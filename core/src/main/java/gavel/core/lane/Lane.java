@@ -42,6 +42,7 @@ final class Lane {
     private final Map<Digest, Held> loose = new LinkedHashMap<>();
     private final Map<Digest, SignedHeader> promises = new LinkedHashMap<>();
     private @Nullable CertifiedHeader best;
+    private boolean promisesOverflowed;
     private int height;
     private long bestStampNs;
     private boolean cut;
@@ -81,6 +82,7 @@ final class Lane {
         if (improvedBy(certified)) {
             Tip tip = certified.tip(cluster);
             best = certified;
+            promisesOverflowed &= tip.number() == height;
             height = tip.number();
             bestStampNs = tip.stampNs();
             promises.values().removeIf(promise -> promise.header().number() <= height);
@@ -105,9 +107,32 @@ final class Lane {
 
     /** Records what this process, in this boot or an earlier one, may have voted for. Two rule out any further vote. */
     boolean promise(SignedHeader signed) {
-        return signed.header().number() == height + 1
-                && promises.size() < 2
-                && promises.putIfAbsent(signed.header().digest(), signed) == null;
+        Digest digest = signed.header().digest();
+        if (signed.header().number() != height + 1 || promised(digest)) {
+            return false;
+        }
+        if (promises.size() == 2) {
+            promisesOverflowed = true;
+            return false;
+        }
+        promises.put(digest, signed);
+        return true;
+    }
+
+    /** The promised batches that are not held, unless the cut has made them moot. */
+    List<BatchHeader> unheldPromises() {
+        return promises.entrySet().stream()
+                .filter(promise -> !cut && !holdsLoose(promise.getKey()))
+                .map(promise -> promise.getValue().header())
+                .toList();
+    }
+
+    /** Whether every batch up to this number that the cut could name is held, be its certificate known here or not. */
+    boolean holdsAllThatMayCount(int number) {
+        return held() >= Math.min(number, goal())
+                && (cut
+                        || number <= height
+                        || (!promisesOverflowed && unheldPromises().isEmpty()));
     }
 
     Collection<SignedHeader> promises() {

@@ -48,6 +48,7 @@ public final class Lanes {
     private final Voter voter;
     private final ReceiptFinder receipts;
     private final Map<LaneId, Integer> owed = new TreeMap<>();
+    private final Map<LaneId, Integer> owedInFlight = new TreeMap<>();
     private @Nullable Owner owner;
     private boolean ended;
     private int ticks;
@@ -170,17 +171,27 @@ public final class Lanes {
         for (SignedHeader promise : promises) {
             BatchHeader header = promise.header();
             if (isPromised(header) && !replica.lane(header.lane()).holdsLoose(header.digest())) {
-                int number = header.number();
-                self.send(
-                        peer, new LaneMessage.Fetch(replica.auction(), header.lane(), number, header.digest(), number));
+                fetcher.askFor(header, peer);
             }
         }
+        replica.lanes().stream()
+                .filter(lane -> !lane.promises().isEmpty())
+                .forEach(lane -> owedInFlight.put(lane.id(), lane.height() + 1));
     }
 
     /** Whether every batch under the inherited tips is held, or is past the cut. */
     public boolean refilled() {
         return replica.lanes().stream()
                 .allMatch(lane -> lane.held() >= Math.min(owed.getOrDefault(lane.id(), 0), lane.goal()));
+    }
+
+    /**
+     * The same for the inherited votes in flight, whose certificates a lane's owner may be holding back. A liar can
+     * promise a batch that nobody has and so keep this false until the cut: no progress may depend on it.
+     */
+    public boolean holdsVotesInFlight() {
+        return owedInFlight.entrySet().stream()
+                .allMatch(debt -> replica.lane(debt.getKey()).holdsAllThatMayCount(debt.getValue()));
     }
 
     /** Called about ten times a second once recovery has ended. */
@@ -190,6 +201,7 @@ public final class Lanes {
         }
         if (!replica.isCut() && ++ticks % TICKS_PER_COMPARISON == 0) {
             fetcher.compare();
+            fetcher.askForPromised();
         }
         fetcher.advance();
         checker.advance();

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.ManualHost;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
@@ -50,6 +51,42 @@ class VoterTest {
         bench.lanes.inheritPromises(3, List.of(one.signedHeader()));
         assertThat(bench.propose(first(bid(2)))).isEmpty();
         assertThat(bench.propose(one)).isPresent();
+    }
+
+    @Test
+    void anEmptyDiskAsksForAPromisedBatchUntilItHoldsIt() {
+        bench.lanes.inheritPromises(3, List.of(one.signedHeader()));
+        for (int lost = 0; lost < 3; lost++) {
+            assertThat(bench.host.take(LaneMessage.Fetch.class))
+                    .contains(
+                            new LaneMessage.Fetch(AUCTION, LANE, 1, one.header().digest(), 1));
+            bench.host.runMs(400);
+            assertThat(bench.lanes.holdsVotesInFlight()).isFalse();
+        }
+        assertThat(bench.lanes.refilled()).as("what peers' recovery waits for").isTrue();
+        serve(one);
+        assertThat(bench.lanes.holdsVotesInFlight()).isTrue();
+    }
+
+    @Test
+    void aPromisedBatchIsStillOwedOnceItsCertificateAppears() {
+        bench.lanes.inheritPromises(3, List.of(one.signedHeader()));
+        bench.lanes.absorb(3, List.of(certify(one, 5)));
+        bench.host.runMs(100);
+        assertThat(bench.lanes.holdsVotesInFlight()).isFalse();
+        serve(one);
+        assertThat(bench.lanes.holdsVotesInFlight()).isTrue();
+    }
+
+    @Test
+    void twoRivalsDoNotHideAThirdPromiseAndTheCutEndsTheDebt() {
+        List<Batch> rivals = List.of(first(bid(2)), first(bid(3)));
+        bench.lanes.inheritPromises(2, rivals.stream().map(Batch::signedHeader).toList());
+        bench.lanes.inheritPromises(3, List.of(one.signedHeader()));
+        rivals.forEach(this::serve);
+        assertThat(bench.lanes.holdsVotesInFlight()).isFalse();
+        bench.lanes.cut(Cut.of(Bench.CLUSTER, List.of()));
+        assertThat(bench.lanes.holdsVotesInFlight()).isTrue();
     }
 
     @Test
@@ -115,5 +152,10 @@ class VoterTest {
             assertThat(checked.batch().entries()).isEqualTo(one.entries());
             assertThat(checked.batch().stampNs()).isEqualTo(5);
         });
+    }
+
+    private void serve(Batch batch) {
+        bench.lanes.onBatches(4, new LaneMessage.Batches(AUCTION, LANE, List.of(batch)));
+        bench.host.runMs(100);
     }
 }
