@@ -1,0 +1,111 @@
+package gavel.cli.validator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.Gavel;
+import gavel.client.Futures;
+import gavel.core.Peer;
+import gavel.node.Node;
+import gavel.node.NodeConfig;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Json;
+import gavel.rehearsal.cluster.Addresses;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Types commands in one folder, and runs the validators that they set up in this JVM. */
+final class Administrator implements AutoCloseable {
+    record Ran(int exit, String text) {}
+
+    private final Path folder;
+    private final Function<Peer, Roster.Endpoint> addresses = Addresses.loopback();
+    private final Map<String, Node> running = new HashMap<>();
+
+    Administrator(Path folder) {
+        this.folder = folder;
+    }
+
+    void init(int epoch, String name, int shards, String more) {
+        String endpoints = IntStream.range(0, shards)
+                .mapToObj(shard -> addresses.apply(new Peer(1, shard)))
+                .map(at -> " --endpoint %s:%d:%d".formatted(at.host(), at.peerPort(), at.apiPort()))
+                .collect(Collectors.joining());
+        ok("validator init @" + epoch + "/" + name + " --name " + name + endpoints + more);
+    }
+
+    Cluster holdCeremony(int epoch, List<String> names, String options) throws IOException {
+        String files = names.stream()
+                .map(name -> " @%d/%s/%s.member.json".formatted(epoch, name, name))
+                .collect(Collectors.joining());
+        String roster = ok("validator roster --json --out @roster.json " + options + files);
+        String fingerprint = Json.mapper().readTree(roster).get("roster").asText();
+        Futures.all(names.stream()
+                        .map(name -> "validator ceremony @%d/%s/validator-0.json @roster.json --fingerprint %s"
+                                .formatted(epoch, name, fingerprint))
+                        .map(line -> CompletableFuture.supplyAsync(() -> ok(line), task -> new Thread(task).start()))
+                        .toList())
+                .join();
+        return ClusterFile.read(folder.resolve("%d/%s/cluster.json".formatted(epoch, names.getFirst())));
+    }
+
+    /** Starts a process that may never be ready. */
+    void launch(String config) throws IOException {
+        running.put(config, Node.start(NodeConfig.read(folder.resolve(config))));
+    }
+
+    /** Starts these, and waits until every running process is ready. */
+    void start(String... configs) throws Exception {
+        for (String config : configs) {
+            launch(config);
+        }
+        while (!running.values().stream().allMatch(node -> node.health().ready())) {
+            Thread.sleep(20);
+        }
+    }
+
+    void stop(String... configs) {
+        Arrays.stream(configs).map(running::remove).forEach(Node::close);
+    }
+
+    String ok(String line) {
+        Ran ran = gavel(line);
+        assertThat(ran.exit()).as(ran.text()).isZero();
+        return ran.text();
+    }
+
+    void refused(String line, int exit, String cause) {
+        Ran ran = gavel(line);
+        assertThat(ran.text()).contains(cause);
+        assertThat(ran.exit()).isEqualTo(exit);
+    }
+
+    /** Runs a command, in which @ stands for the test's folder. */
+    Ran gavel(String line) {
+        StringWriter out = new StringWriter();
+        StringWriter errors = new StringWriter();
+        int exit = Gavel.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(errors))
+                .execute(Arrays.stream(line.split(" "))
+                        .map(word -> word.replace("@", folder + "/"))
+                        .toArray(String[]::new));
+        return new Ran(exit, (exit == 0 ? out : errors.append(out.toString())).toString());
+    }
+
+    @Override
+    public void close() {
+        running.values().forEach(Node::close);
+    }
+}
