@@ -29,6 +29,9 @@ final class Delivery {
     /** A receipt can follow the close, and this machine's clock may be a little fast. */
     private static final long GRACE_NS = 3_000 * MS;
 
+    /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
+    private static final long LISTING_LAG_NS = 2_000 * MS;
+
     private static final long BOLDEST_NS = 40 * MS;
     private static final long SHORTEST_PAUSE_NS = 20 * MS;
     private static final long LONGEST_PAUSE_NS = 500 * MS;
@@ -44,6 +47,7 @@ final class Delivery {
     private final Bidding bidding;
     private final Links links;
     private final Reputation reputation;
+    private final long startNs = System.nanoTime();
     private final long giveUpNs;
     private final List<Attempt> flying = new ArrayList<>(2);
     private List<Parcel> open;
@@ -67,7 +71,7 @@ final class Delivery {
         this.links = bidding.links();
         this.reputation = links.reputation();
         this.open = parcels;
-        this.giveUpNs = System.nanoTime() + Math.max(0, bidding.untilCloseNs()) + GRACE_NS;
+        this.giveUpNs = startNs + Math.max(0, bidding.untilCloseNs()) + GRACE_NS;
     }
 
     void attempt() {
@@ -193,6 +197,8 @@ final class Delivery {
                     maybeTaken |= reason == Reason.NO_QUORUM;
                     reputation.shun(validator);
                 }
+                case Answers.Refused(Reason reason, int _)
+                when reason == Reason.UNKNOWN_AUCTION && System.nanoTime() - startNs < LISTING_LAG_NS -> {}
                 case Answers.Refused(Reason reason, int _) -> {
                     parcel.refusedBy(validator, reason);
                     if (Flaws.canCheck(reason)) {

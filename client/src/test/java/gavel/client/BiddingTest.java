@@ -92,6 +92,24 @@ class BiddingTest {
     }
 
     @Test
+    void aBidThatOvertakesItsListingIsSentAgain() {
+        servers.script = asked -> {
+            if (asked.turn() <= LIARS) {
+                refuse(asked, Reason.UNKNOWN_AUCTION);
+            } else {
+                acknowledge(asked);
+            }
+        };
+        assertThat(send(bids(1), LATER)).singleElement().isInstanceOf(Fate.Acknowledged.class);
+    }
+
+    @Test
+    void anAuctionThatNeverArrivesIsARefusal() {
+        servers.script = asked -> refuse(asked, Reason.UNKNOWN_AUCTION);
+        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Refused(Reason.UNKNOWN_AUCTION));
+    }
+
+    @Test
     void aFlawThatTheClientCanSeeNeedsOneRefusal() {
         servers.script = asked -> {
             if (asked.turn() == 0) {
