@@ -184,6 +184,8 @@ public final class Years {
             requireSame(firstDay, Reading.ofAllLots(heir, auction), "the same bids in other shards");
             audit(heir, auction);
             tradeOnBareQuorums(next, heir);
+            audit(heir, new Postponement(heir, exchange).hold(), Postponement.ROWS);
+            note.accept("A key was changed, and an auction cancelled and listed again. It passed its audit.");
         }
         audit(auctions.getLast());
         note.accept(
@@ -211,6 +213,10 @@ public final class Years {
     }
 
     private void audit(Client of, Digest auction) throws IOException {
+        audit(of, auction, plan.bidsPerDay());
+    }
+
+    private void audit(Client of, Digest auction, long expectedRows) throws IOException {
         Export export = new Export(Files.createTempDirectory(dir, "export"));
         Exporter.export(of, auction, Pass.sign(of.cluster(), exchange, Times.nowNs()), export, Progress.NONE);
         Audit audit = Audit.of(of.cluster(), export, Progress.NONE);
@@ -218,10 +224,10 @@ public final class Years {
         long rows = audit.totals().orElseThrow().rows().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        requireSame((long) plan.bidsPerDay(), rows, "the rows of " + audit.name());
+        requireSame(expectedRows, rows, "the rows of " + audit.name());
     }
 
-    private static <T> void requireSame(T expected, T found, String what) {
+    static <T> void requireSame(T expected, T found, String what) {
         if (!expected.equals(found)) {
             throw new IllegalStateException("%s: expected %.300s and found %.300s".formatted(what, expected, found));
         }
