@@ -4,6 +4,7 @@ import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.file.KeyFile;
@@ -47,6 +48,11 @@ abstract class ExchangeAction extends ClusterAction {
             bar.step();
             outcome = Futures.await(sent);
             bar.step();
+        } catch (ClusterException e) {
+            if (!e.isRefusal()) {
+                note("The order may still take effect. Give the very same command again: it cannot act twice.");
+            }
+            throw e;
         }
         if (outcome instanceof Outcome.Refused refused) {
             throw new Failure(Exit.FAILED, "refused, and nothing changed: " + refused.explanation());
