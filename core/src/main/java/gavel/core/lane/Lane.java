@@ -193,6 +193,14 @@ final class Lane {
                         batch(number).entries()));
     }
 
+    /** The highest certified batch, if it is held. The cut may leave it out, or give it an earlier stamp. */
+    Optional<StampedBatch> tip() {
+        return height == 0 || chain.size() < height
+                ? Optional.empty()
+                : Optional.of(new StampedBatch(
+                        batch(height).header(), bestStampNs, batch(height).entries()));
+    }
+
     private OptionalLong firmStampNs(int number) {
         if (cut && number >= cutHeight) {
             return number == cutHeight ? OptionalLong.of(cutStampNs) : OptionalLong.empty();

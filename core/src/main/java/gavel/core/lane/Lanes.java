@@ -12,6 +12,7 @@ import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.SignedHeader;
+import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.wire.Digest;
@@ -32,8 +33,13 @@ public final class Lanes {
     private static final Duration GRACE = Duration.ofMillis(250);
 
     private static final int TICKS_PER_COMPARISON = 3;
+    private static final int TICKS_PER_SWEEP = 10;
 
     private record Owner(OwnLane lane, Admission admission) {}
+
+    private interface BidAction {
+        void apply(int index, int account);
+    }
 
     private final Self self;
     private final Supplier<Auction> auction;
@@ -44,6 +50,7 @@ public final class Lanes {
     private final Allowances allowances;
     private final Pace pace;
     private final Checker checker;
+    private final StalledTips stalledTips;
     private final Fetcher fetcher;
     private final Voter voter;
     private final ReceiptFinder receipts;
@@ -73,6 +80,7 @@ public final class Lanes {
         this.allowances = new Allowances(self.host(), self.cluster().size());
         this.pace = new Pace(self.host(), self.cluster().size());
         this.checker = new Checker(self, replica, () -> ended, this::file, onFirm);
+        this.stalledTips = new StalledTips(self, replica, this::count);
         this.fetcher = new Fetcher(self, replica, checker::advance);
         this.voter = new Voter(self, auction.get().listing(), replica, allowances, pace, open, this::checkIfEnded);
         this.receipts = new ReceiptFinder(self, replica, book);
@@ -203,6 +211,9 @@ public final class Lanes {
             fetcher.compare();
             fetcher.askForPromised();
         }
+        if (!replica.isCut() && ticks % TICKS_PER_SWEEP == 0) {
+            stalledTips.sweep();
+        }
         fetcher.advance();
         checker.advance();
     }
@@ -240,12 +251,24 @@ public final class Lanes {
     }
 
     private void file(CheckedBatch checked) {
+        StampedBatch batch = checked.batch();
+        forEachBid(checked, (i, account) -> book.file(checked.slot(i), account, batch.header(), batch.entries(), i));
+    }
+
+    /** Holds the deposits of a batch that is not firm, and so can give no receipt from here. */
+    private void count(CheckedBatch checked) {
+        forEachBid(
+                checked,
+                (i, account) ->
+                        book.count(checked.slot(i), account, checked.batch().entries(), i));
+    }
+
+    private void forEachBid(CheckedBatch checked, BidAction action) {
         Bidders bidders = auction.get().bidders();
-        Entries entries = checked.batch().entries();
         checked.wellSigned().stream().forEach(i -> {
-            int account = bidders.number(entries.key(i));
+            int account = bidders.number(checked.batch().entries().key(i));
             if (account >= 0) {
-                book.file(checked.slot(i), account, checked.batch().header(), entries, i);
+                action.apply(i, account);
             }
         });
     }

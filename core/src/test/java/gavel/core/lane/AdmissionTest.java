@@ -110,6 +110,21 @@ class AdmissionTest {
     }
 
     @Test
+    void aDepositIsHeldOnceThoughOnlyTheLanesDeadOwnerSawItsReceipt() {
+        Entries bid = bid(7);
+        Batch two = after(certify(first(bid), 5), bid(1));
+        List.of(first(bid), two).forEach(bench::propose);
+        bench.host.runMs(2_500);
+        assertThat(bench.lanes.heldCents(0)).isEqualTo(7);
+
+        bench.lanes.absorb(2, List.of(certify(two, 6)));
+        bench.host.runMs(200);
+        assertThat(bench.lanes.heldCents(0)).isEqualTo(7);
+        assertThat(receipt(bench.submit(bid).getFirst(), 0).verify(CLUSTER, AUCTION, 0, bid.leaf(0)))
+                .isTrue();
+    }
+
+    @Test
     void anyValidatorGivesTheReceiptOfASlotInAnotherLaneEvenAfterTheClose() {
         Entries bid = bid(5);
         Batch two = after(certify(first(bid), 5), bid(1));
