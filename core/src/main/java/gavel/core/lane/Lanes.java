@@ -78,7 +78,8 @@ public final class Lanes {
         this.replica = new Replica(self, auction.get().id());
         this.book = new Book(self.host().random().nextLong());
         this.allowances = new Allowances(self.host(), self.cluster().size());
-        this.pace = new Pace(self.host(), self.cluster().size());
+        this.pace = new Pace(
+                self.host(), self.cluster().size(), auction.get().listing().closeNs());
         this.checker = new Checker(self, replica, () -> ended, this::file, onFirm);
         this.stalledTips = new StalledTips(self, replica, this::count);
         this.fetcher = new Fetcher(self, replica, checker::advance);

@@ -71,16 +71,19 @@ final class Voter {
     }
 
     private void decide() {
-        long startNs = self.host().monotonicNs();
         List<Proposal> proposals = gathered;
         gathered = new ArrayList<>();
         Checks checks = new Checks(self.cluster());
         List<BooleanSupplier> verdicts = new ArrayList<>();
         proposals.forEach(proposal -> verdicts.add(check(proposal.batch(), checks)));
+        long startNs = self.host().monotonicNs();
+        List<Boolean> sound =
+                verdicts.stream().map(BooleanSupplier::getAsBoolean).toList();
+        pace.checked(proposals.size(), self.host().monotonicNs() - startNs);
         List<Proposal> accepted = new ArrayList<>();
         for (int i = 0; i < proposals.size(); i++) {
             Proposal proposal = proposals.get(i);
-            if (!verdicts.get(i).getAsBoolean()) {
+            if (!sound.get(i)) {
                 allowances.exhaust(proposal.sender());
             } else if (accept(proposal.batch(), proposal.digest()) && open.getAsBoolean()) {
                 accepted.add(proposal);
@@ -89,7 +92,6 @@ final class Voter {
         if (!accepted.isEmpty()) {
             vote(accepted);
         }
-        pace.voted(proposals.size(), self.host().monotonicNs() - startNs);
         onChange.run();
     }
 
