@@ -54,9 +54,19 @@ Seeds are those of the commit before each fix.
 | 525, 907 | Our own fix above deadlocked. Rows may need a quorum, restarted peers would not vote until enough others were refilled, and the refilling one was waiting for rows | Two signals. Peers are told once the lanes are whole, which needs no quorum; only the operator's signal waits for rows |
 | 474 | A new disk took a snapshot only when 2q-n peers offered one. With q up and some of them new too, fewer have one | After 3 s with no block, one offer will do |
 | 1618 | A disk counted as refilled without the body of the block that it was locked on. After all were replaced the log had a lock and no body, and stopped for good | `refilling()` waits for that body |
+| 129687, 190088 (at cea9452) | **Data loss.** A new disk took over its peers' votes in flight, asked once for those batches, and counted as refilled without them. A liar held the certificate back while disks were replaced in turn. The cut then named a batch that nobody had, and the auction never settled | It asks until it has them, and `refilling()` waits for that (5a01ec5) |
 
-Four of the seven are about what "refilled" means. The design tolerates disks "lost and not yet refilled" without saying what
+Five of the eight are about what "refilled" means. The design tolerates disks "lost and not yet refilled" without saying what
 a disk must hold again, and each part of the core had its own answer.
+
+The last passed 8,000 days and showed only in the long run. Its one request was usually wasted too, since lane messages are
+dropped until recovery ends; that went unseen because an honest owner's certificate follows at once and brings a second fetch.
+
+The fix has a price. A liar can sign a header and give nobody the batch, and a process that starts cannot tell that from a
+certificate held back. It then reports that it is refilling until that lane moves on or the cut is logged. It votes and serves
+all the while, and its peers' recovery does not wait for this, or seeds 525 and 907 would be back. We considered, and did not
+build, ending the wait once q-1 peers say that they lack the batch. An empty reply does not name the batch, and the replies
+come at different times, so each holder could be asked just while its own disk is empty.
 
 ## One invariant was wrong
 
@@ -66,7 +76,5 @@ have combined them. Now a share waits for the clock of its maker, whoever sends 
 
 ## Still open
 
-- A new disk copies a settled auction's result and rows, but not its batches or the proofs of its opening. When every disk has
-  been replaced, that auction can be read and no longer exported for an audit.
 - By reasoning, not yet seen: first-round votes on a block that are held back until every disk has been replaced, with no
   block committed meanwhile, would make a lock whose body nobody has.
