@@ -74,6 +74,11 @@ At first nothing that opens a bid could leave a validator before *its own* clock
 200 days, when an opener with a slow clock combined and passed on other validators' shares. It had added nothing: anyone could
 have combined them. Now a share waits for the clock of its maker, whoever sends it, and a key for a quorum's clocks.
 
+## Longer fuzzing
+
+Three Jazzer processes ran `FuzzTest` for 301 s each at 5a01ec5, each from its own random seed: 15.7, 15.7 and 14.0 million
+inputs, 45.3 million in all. They found nothing. That is a quarter of a core-hour at most, on a busy machine.
+
 ## Still open
 
 - By reasoning, not yet seen: first-round votes on a block that are held back until every disk has been replaced, with no
