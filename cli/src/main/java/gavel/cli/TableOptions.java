@@ -7,7 +7,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options of a command whose result is a table. */
 public final class TableOptions {
@@ -16,11 +19,25 @@ public final class TableOptions {
 
     private static final int SHOWN_SLOT_DIGITS = 12;
 
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
     @Option(names = "--csv", description = "Print the table as CSV.")
     private boolean csv;
 
-    @Option(names = "--out", paramLabel = "FILE", description = "Write the table to a CSV file for a spreadsheet.")
     private @Nullable Path file;
+
+    /** CSV under a workbook's name would not open in Excel, and might replace the workbook that was read. */
+    @Option(names = "--out", paramLabel = "FILE", description = "Write the table to a CSV file for a spreadsheet.")
+    void writeTo(@Nullable Path out) {
+        if (out == null) {
+            return;
+        }
+        if (out.toString().matches("(?i).*\\.xlsx?")) {
+            throw new ParameterException(spec.commandLine(), "--out writes CSV, so " + out + " should end in .csv");
+        }
+        file = out;
+    }
 
     /** Whether the table is for a person at a terminal, and not for a program. */
     public boolean isText() {
