@@ -81,7 +81,7 @@ class MarketTest {
         assertThat(slots).hasSize(3).doesNotHaveDuplicates();
 
         loseTheReceipts();
-        assertThat(json("bid list").findValuesAsText("state")).containsOnly("acknowledged");
+        assertThat(onceCounted("bid list", "state", "unconfirmed")).containsOnly("acknowledged");
         loseTheReceipts();
         JsonNode again =
                 json("bid send %s", file("sorted", "AMOUNT\tLot\n30,00\tnorth\n20\tnorth\n40\tnorth\n20\tnorth\n"));
@@ -173,9 +173,21 @@ class MarketTest {
         open("drain");
         ok("bid place south 20 --deposit 9000");
         ok("exchange pay-out %s", file("drain", "account,amount\ndrain,9500\n"));
-        assertThat(json("account show").path("balance").path("held").asText()).isEqualTo("9000.00");
         assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
+        assertThat(onceCounted("account show", "held", "0.00")).containsExactly("9000.00");
         ok("exchange cancel drain --reason Done");
+    }
+
+    @Test
+    void csvIsNotWrittenUnderAWorkbooksName() throws IOException {
+        open("out");
+        Path bids = file("one", "lot,amount\nnorth,20\n");
+        assertThat(refused("bid send %s --out %s", bids, folder.resolve("sent.xlsx")))
+                .contains("should end in .csv");
+        assertThat(json("bid list")).isEmpty();
+        ok("bid send %s --out %s", bids, folder.resolve("sent.csv"));
+        assertThat(folder.resolve("sent.csv")).content().contains("north,20.00,500.00,,acknowledged");
+        ok("exchange cancel out --reason Done");
     }
 
     private void enrol(String account) throws IOException {
@@ -197,6 +209,14 @@ class MarketTest {
                 Files.delete(file);
             }
         }
+    }
+
+    /** Validators count a bid after a background check, which may follow its receipt. Until then, this asks again. */
+    private List<String> onceCounted(String line, String field, String stale) {
+        return Stream.generate(() -> json(line).findValuesAsText(field))
+                .filter(values -> !values.contains(stale))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Path file(String stem, String content) throws IOException {

@@ -235,7 +235,13 @@ public final class Bids {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(auction.name() + " takes the key " + admission.key()
                         + ", which is not in the account's folder"));
-        long freeCents = admission.funds().cents() - account.balance().held().cents();
+        // Validators count deposits in the background, so in a rush the account's own receipts are ahead of them.
+        long ownCents = stored().stream()
+                .filter(bid -> bid.state() == OwnBid.State.ACKNOWLEDGED)
+                .mapToLong(bid -> bid.deposit().cents())
+                .sum();
+        long freeCents = admission.funds().cents()
+                - Math.max(ownCents, account.balance().held().cents());
         return new Access(
                 new Sealer.Bidder(key, shard),
                 new Terms(Futures.await(listing), account.balance().deposit(), freeCents));
