@@ -319,7 +319,9 @@ final class Delivery {
             if (parcel.refusals() >= needed && !(closed && (maybeTaken || !flying.isEmpty()))) {
                 return Optional.of(new Fate.Refused(reason.get()));
             }
-            if (parcel.refusals() >= Math.max(needed, bidding.cluster().overlap()) && flying.isEmpty()) {
+            // The result settles these. Asking on would have every late client dial more validators as the opening
+            // starts.
+            if (parcel.refusals() >= needed && flying.isEmpty()) {
                 return Optional.of(new Fate.Unknown());
             }
         }
