@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import static gavel.cli.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -70,7 +71,7 @@ class MarketTest {
     }
 
     @Test
-    void repeatsCrashesAndRacesPlaceEachBidOnce() throws IOException {
+    void repeatsCrashesAndRacesPlaceEachBidOnce() throws IOException, InterruptedException {
         open("twice");
         Path twins = file("twins", "lot,amount\nnorth,20\nnorth,20\nnorth,30\n");
         Stream.generate(() -> CompletableFuture.runAsync(() -> ok("bid send %s", twins)))
@@ -81,7 +82,7 @@ class MarketTest {
         assertThat(slots).hasSize(3).doesNotHaveDuplicates();
 
         loseTheReceipts();
-        assertThat(onceCounted("bid list", "state", "unconfirmed")).containsOnly("acknowledged");
+        eventually(() -> assertThat(json("bid list").findValuesAsText("state")).containsOnly("acknowledged"));
         loseTheReceipts();
         JsonNode again =
                 json("bid send %s", file("sorted", "AMOUNT\tLot\n30,00\tnorth\n20\tnorth\n40\tnorth\n20\tnorth\n"));
@@ -169,12 +170,13 @@ class MarketTest {
     }
 
     @Test
-    void aWaitingPayoutHidesNoDepositFromTheCheckOfFunds() throws IOException {
+    void aWaitingPayoutHidesNoDepositFromTheCheckOfFunds() throws IOException, InterruptedException {
         open("drain");
         ok("bid place south 20 --deposit 9000");
         ok("exchange pay-out %s", file("drain", "account,amount\ndrain,9500\n"));
         assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
-        assertThat(onceCounted("account show", "held", "0.00")).containsExactly("9000.00");
+        eventually(
+                () -> assertThat(json("account show").findValuesAsText("held")).containsExactly("9000.00"));
         ok("exchange cancel drain --reason Done");
     }
 
@@ -209,14 +211,6 @@ class MarketTest {
                 Files.delete(file);
             }
         }
-    }
-
-    /** Validators count a bid after a background check, which may follow its receipt. Until then, this asks again. */
-    private List<String> onceCounted(String line, String field, String stale) {
-        return Stream.generate(() -> json(line).findValuesAsText(field))
-                .filter(values -> !values.contains(stale))
-                .findFirst()
-                .orElseThrow();
     }
 
     private Path file(String stem, String content) throws IOException {
