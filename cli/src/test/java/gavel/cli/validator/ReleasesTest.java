@@ -1,0 +1,114 @@
+package gavel.cli.validator;
+
+import static gavel.cli.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.node.Maintenance;
+import gavel.node.NodeConfig;
+import gavel.node.Release;
+import gavel.protocol.ledger.Ended;
+import gavel.rehearsal.cluster.Addresses;
+import gavel.rehearsal.cluster.ClusterFolder;
+import gavel.rehearsal.cluster.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Every release must open the files of every earlier one. If this fails, raise the format's version and go on reading
+ * the old one: never make a release's files again. {@link ReleaseMaker} wrote them, and shows what they hold.
+ */
+@ParameterizedClass
+@MethodSource("releases")
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReleasesTest {
+    static final Path RELEASES = Path.of("src/test/releases");
+    static final List<String> VALIDATORS = List.of("validator-1", "validator-2", "validator-3");
+    static final String[] CONFIGS =
+            VALIDATORS.stream().map(name -> "1/" + name + "/validator-0.json").toArray(String[]::new);
+    static final List<String> SETTLED = List.of("monday", "tuesday");
+    static final String CLUSTER = " --cluster @1/validator-1/cluster.json";
+    static final String EXCHANGE = CLUSTER + " --key @exchange.key";
+    static final String ANNA = CLUSTER + " --account @anna";
+
+    private final String release;
+
+    @TempDir
+    Path folder;
+
+    private Administrator admin;
+
+    ReleasesTest(String release) {
+        this.release = release;
+    }
+
+    static List<String> releases() throws IOException {
+        try (Stream<Path> folders = Files.list(RELEASES)) {
+            List<String> names =
+                    folders.map(path -> path.getFileName().toString()).sorted().toList();
+            assertThat(names).as("the releases that have files here").contains(Release.VERSION);
+            return names;
+        }
+    }
+
+    @BeforeEach
+    void copy() throws IOException {
+        Folders.copy(RELEASES.resolve(release), folder);
+        admin = new Administrator(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        admin.close();
+    }
+
+    @Test
+    void itsExportPassesTheAuditAndCountsItsReceipt() {
+        assertThat(admin.ok("audit @export" + CLUSTER)).contains("10 entries", "1 of 2 sold", "PASSED");
+        assertThat(admin.ok("audit receipt @receipt.json @export" + CLUSTER)).contains("COUNTED", "150.25");
+    }
+
+    @Test
+    void itsRosterMemberFileAndKeyBackupAreRead() {
+        assertThat(admin.ok("validator fingerprint @roster.json"))
+                .contains(admin.ok("validator fingerprint @1/validator-1/validator-1.member.json"));
+        assertThat(admin.ok("validator restore @backup.json --keys @restored --passphrase-file @passphrase"))
+                .contains(new ClusterFolder(folder.resolve("1")).cluster().id().toString());
+    }
+
+    @Test
+    void itsClusterStartsWithAllThatItHeldAndGoesOn() throws Exception {
+        // The ports that it once had may be someone else's now.
+        new ClusterFolder(folder.resolve("1")).move(Addresses.loopback());
+        // Each alone, because a running process would replace a store that it could not read from its peers.
+        for (String config : CONFIGS) {
+            try (Maintenance store = new Maintenance(NodeConfig.read(folder.resolve(config)))) {
+                assertThat(store.archivable()).extracting(Ended::name).containsExactly("tuesday");
+            }
+        }
+        admin.ok("validator unarchive @" + CONFIGS[0] + " @monday.zip");
+        admin.start(CONFIGS);
+
+        for (String auction : SETTLED) {
+            assertThat(admin.ok("auction results --csv --auction " + auction + CLUSTER))
+                    .contains("north,sold,anna,150.25,100.00,3,");
+            assertThat(admin.ok("bid list --auction " + auction + ANNA)).contains("won", "withdrawn");
+            admin.ok("audit export " + auction + " --out @" + auction + EXCHANGE);
+            assertThat(admin.ok("audit @" + auction + CLUSTER)).contains("10 entries", "PASSED");
+        }
+        eventually(() ->
+                assertThat(admin.ok("exchange accounts --csv" + EXCHANGE)).contains("\nanna,6199.50,3500.00,300.50,"));
+        assertThat(admin.ok("bid list --auction open" + ANNA)).contains("150.25", "acknowledged", "replaced");
+        admin.ok("bid replace a 160 --auction open" + ANNA);
+        assertThat(Folders.walk(folder)).noneMatch(path -> path.toString().contains(".damaged-"));
+    }
+}
