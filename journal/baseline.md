@@ -27,3 +27,20 @@ measure of what a bid costs it.
 
 Neither CPU figure says much about bids. The later commit keeps about 13 cores busy at 625 bids a second, and a round
 of a lane costs its 21 voters the same however few bids it carries.
+
+## The largest day that it carries
+
+On a machine of the same kind, with `--seconds 20 --seed 1`, one run each:
+
+| bids | time to results, ms | rush wait, ms | missed bids | CPU per bid, µs |
+| --- | --- | --- | --- | --- |
+| 3,000 | 4,378 | 5,005 | 0 | 140,707 |
+| 7,500 | 11,343 | 12,321 | 0 | 94,960 |
+| 15,000 | none in 31 s | 860 | 336 | 91,617 until the rehearsal gave up |
+
+So with 21 processes on 32 cores **the baseline carries 7,500 bids and not 15,000**, which is between a 200th and a 100th
+of the standard day. The first two rush waits are those of 35 and 131 bids whose receipts came only with the result.
+
+These days were shortened, and the bracket was not repeated at the standard times. The baseline makes every share after
+the close, so we expect the number of bids to decide, and not the length of the day. It was never run on separate
+machines. For scale, de5fa21 [opened 150,000 bids](opening-alternatives.md) on such a machine in about 4 s.

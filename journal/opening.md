@@ -14,7 +14,7 @@ not a measurement.
 | | before the close | after it | for the day | a crash in the middle |
 | --- | --- | --- | --- | --- |
 | plain | 8.1 | 13.5 | 5.1 s | part of a lot is open |
-| plain, computed ahead and withheld (not built) | 17.2 | 4.4 | 1.7 s, and twice the traffic after the close | the same |
+| plain, computed ahead and withheld ([built later](opening-alternatives.md)) | 17.2 | 4.4 | 1.7 s, and twice the traffic after the close | the same |
 | **blinded** | 24.4 | 1.9 | 0.7 s | all or nothing |
 
 Blinding costs about 5 µs more in all. It was chosen for the last column; the speed came with it.
@@ -42,8 +42,8 @@ an option.
 This was guessed wrong. At first a chunk passed to the next validator after a fixed 250 ms, unless that validator was
 busy. Every test passed, because in virtual time a job takes milliseconds. On one saturated machine with 21 processes,
 jobs took far longer than that while each validator's own queue stood empty, waiting for the others. So all 21 opened
-every chunk, and 75,000 bids had no result after 60 s. Raising the constant to 1,500 ms (67b531d) got the baseline
-through, and would have added that much to every day with a slow validator.
+every chunk, and 75,000 bids had no result after 60 s. Raising the constant to 1,500 ms (67b531d) was meant to get the
+baseline through, and [did not](baseline.md). It would also have added that much to every day with a slow validator.
 
 | option | verdict |
 | --- | --- |
