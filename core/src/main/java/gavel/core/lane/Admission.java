@@ -98,7 +98,10 @@ final class Admission {
         List<ReceiptFinder.Question> repeats = new ArrayList<>();
         for (Intake.Verdict verdict : verdicts) {
             Request.Seat seat = verdict.arrival().seat();
-            triage.checked(verdict.arrival().connection(), verdict.flaw().isEmpty());
+            triage.checked(
+                    verdict.arrival().connection(),
+                    verdict.arrival().account(),
+                    verdict.flaw().isEmpty());
             if (verdict.flaw().isPresent()) {
                 seat.refuse(verdict.flaw().get());
             } else if (book.locate(verdict.slot()).isPresent()) {

@@ -13,15 +13,20 @@ final class Triage {
     /** Entries of one account on one connection in a window, past which they are bulk. */
     private static final int ORDINARY_ENTRIES = 32;
 
-    /** By how many a connection's forgeries must outnumber its sound entries. */
+    /** By how many a sender's forgeries must outnumber its sound entries. */
     private static final int SUSPECT_SCORE = 16;
+
+    /** The same for a whole connection, to which one account adds only until it is itself suspect. */
+    private static final int CONNECTION_SCORE = 8 * SUSPECT_SCORE;
+
+    private static final int ANY_ACCOUNT = -1;
 
     /** A forger can name any account, but not share its connection. */
     private record Sender(long connection, int account) {}
 
     private final Host host;
     private final Map<Sender, Integer> sent = new HashMap<>();
-    private final Map<Long, Integer> scores = new HashMap<>();
+    private final Map<Sender, Integer> scores = new HashMap<>();
     private long windowStartNs;
     private long suspicionStartNs;
 
@@ -42,7 +47,7 @@ final class Triage {
             scores.replaceAll((_, score) -> score / 2);
             scores.values().removeIf(score -> score == 0);
         }
-        if (scores.getOrDefault(connection, 0) >= SUSPECT_SCORE) {
+        if (score(connection, account) >= SUSPECT_SCORE || score(connection, ANY_ACCOUNT) >= CONNECTION_SCORE) {
             return Intake.Kind.SUSPECT;
         }
         return sent.merge(new Sender(connection, account), 1, Integer::sum) > ORDINARY_ENTRIES
@@ -50,11 +55,22 @@ final class Triage {
                 : Intake.Kind.ORDINARY;
     }
 
-    void checked(long connection, boolean sound) {
+    void checked(long connection, int account, boolean sound) {
+        if (sound || score(connection, account) < SUSPECT_SCORE) {
+            adjust(new Sender(connection, ANY_ACCOUNT), sound, CONNECTION_SCORE);
+        }
+        adjust(new Sender(connection, account), sound, SUSPECT_SCORE);
+    }
+
+    private int score(long connection, int account) {
+        return scores.getOrDefault(new Sender(connection, account), 0);
+    }
+
+    private void adjust(Sender sender, boolean sound, int threshold) {
         if (sound) {
-            scores.computeIfPresent(connection, (_, score) -> score > 1 ? score - 1 : null);
+            scores.computeIfPresent(sender, (_, score) -> score > 1 ? score - 1 : null);
         } else {
-            scores.merge(connection, 1, (score, one) -> Math.min(score + one, 4 * SUSPECT_SCORE));
+            scores.merge(sender, 1, (score, one) -> Math.min(score + one, 4 * threshold));
         }
     }
 }

@@ -169,11 +169,15 @@ class AdmissionTest {
         Triage triage = new Triage(bench.host);
         for (int i = 0; i < 100; i++) {
             triage.sort(1, 0);
-            triage.checked(2, false);
+            triage.checked(2, 0, false);
+            triage.checked(4, 2 * i, false);
+            triage.checked(4, 2 * i + 1, false);
         }
         assertThat(triage.sort(1, 0)).isEqualTo(Intake.Kind.BULK);
         assertThat(triage.sort(1, 1)).isEqualTo(Intake.Kind.ORDINARY);
         assertThat(triage.sort(2, 0)).isEqualTo(Intake.Kind.SUSPECT);
+        assertThat(triage.sort(2, 1)).isEqualTo(Intake.Kind.ORDINARY);
+        assertThat(triage.sort(4, 999)).isEqualTo(Intake.Kind.SUSPECT);
         assertThat(triage.sort(3, 0)).isEqualTo(Intake.Kind.ORDINARY);
     }
 }
