@@ -1,5 +1,6 @@
 package gavel.rehearsal.cluster;
 
+import gavel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,10 @@ public final class Folders {
         }
         Files.createDirectories(to);
         for (Path path : walk(from).stream().skip(1).toList()) {
-            Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            Path copy = Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            // Keys that were copied to a host must outlast a power cut there.
+            DurableFiles.sync(copy);
+            DurableFiles.sync(DurableFiles.parent(copy));
         }
     }
 

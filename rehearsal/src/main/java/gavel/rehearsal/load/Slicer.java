@@ -45,7 +45,8 @@ final class Slicer {
 
     /**
      * Lines the accounts up by shard and cuts the line into runs of about equal bids. A load host then bids in one or
-     * two shards, and reads only those shards' part of the revealed set.
+     * two shards, and reads only those shards' part of the revealed set. Inside a shard the line is shuffled, or one
+     * host would get all the small accounts and run out of files for their connections.
      */
     private static BitSet accounts(Workload workload, Cluster cluster, int index, int count) {
         BitSet own = new BitSet();
@@ -61,7 +62,7 @@ final class Slicer {
         long before = 0;
         for (int account : IntStream.range(0, shards.length)
                 .boxed()
-                .sorted(Comparator.comparingInt(i -> shards[i]))
+                .sorted(Comparator.<Integer>comparingInt(i -> shards[i]).thenComparingInt(Integer::reverse))
                 .toList()) {
             own.set(account, (before + weights[account] / 2) * count / total == index);
             before += weights[account];
