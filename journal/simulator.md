@@ -79,7 +79,17 @@ have combined them. Now a share waits for the clock of its maker, whoever sends 
 Three Jazzer processes ran `FuzzTest` for 301 s each at 5a01ec5, each from its own random seed: 15.7, 15.7 and 14.0 million
 inputs, 45.3 million in all. They found nothing. That is a quarter of a core-hour at most, on a busy machine.
 
+## The lock whose body nobody had
+
+It was first noted by reasoning and left open, in the belief that it needed votes held back on purpose. The second sweep
+of 100,000 days met it once with no liar at all (seed 376443 at 754bb00). Two validators voted for a block and had their
+disks replaced. A third, which had missed their new boots, voted two seconds later, made the lock, passed it on and lost
+its disk too. The log then stood for good. Peers now hand a returning process the bodies proposed for the next block,
+as they do for lanes, and it stores them before it votes.
+
 ## Still open
 
-- By reasoning, not yet seen: first-round votes on a block that are held back until every disk has been replaced, with no
-  block committed meanwhile, would make a lock whose body nobody has.
+Both by reasoning, not seen in any seed:
+
+- A peer hands on at most 16 bodies and 24 MB for one height. Past that, the same stall is possible.
+- Votes in flight in a lane past its owner's limit of 32 are not inherited.

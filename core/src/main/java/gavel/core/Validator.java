@@ -231,6 +231,7 @@ public final class Validator {
     private Memory memoryFor(int validator) {
         return new Memory(
                 log.state(),
+                log.candidates(),
                 runs.values().stream()
                         .filter(run -> !run.isSettled())
                         .map(run -> run.memoryFor(validator))
@@ -244,6 +245,7 @@ public final class Validator {
     }
 
     private void inherit(Map<Integer, Memory> memories) {
+        memories.values().forEach(memory -> log.inherit(memory.candidates()));
         runs.forEach((auction, run) -> {
             Map<Integer, Memory.OfAuction> ofAuction = new TreeMap<>();
             memories.forEach((peer, memory) -> memory.auctions().stream()

@@ -108,6 +108,10 @@ final class Agreement {
         }
     }
 
+    Candidates candidates() {
+        return candidates;
+    }
+
     void onWish(int sender, ViewProof.Wish wish) {
         views.onWish(sender, wish);
     }

@@ -119,6 +119,16 @@ public final class ControlLog {
         advanceSoon();
     }
 
+    /** The bodies proposed for the next block. A returning peer's lost vote may yet lock the log on one of them. */
+    public List<Body> candidates() {
+        return agreement.map(it -> it.candidates().handOn()).orElse(List.of());
+    }
+
+    /** Stores a peer's {@link #candidates}, once this process has caught up. */
+    public void inherit(List<Body> candidates) {
+        agreement.ifPresent(it -> it.candidates().inherit(candidates));
+    }
+
     /** Whether it holds the body of the block that it is locked on. If no disk does, the log can never go on. */
     public boolean isRefilled() {
         return agreement.filter(Agreement::lacksLockedBody).isEmpty();

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Validator 1 of 21 starts on an empty disk. The test plays the others. */
 class RecoveryTest {
     private static final TestCluster ALL = TestCluster.of(21, 14, 1);
-    private static final Memory NOTHING = new Memory(LogState.EMPTY, List.of());
+    private static final Memory NOTHING = new Memory(LogState.EMPTY, List.of(), List.of());
 
     private final ManualHost host = new ManualHost();
     private final Self self = ALL.self(1, host);

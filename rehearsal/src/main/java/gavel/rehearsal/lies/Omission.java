@@ -36,7 +36,7 @@ record Omission(Forger forger) implements Deceit {
                                         .filter(boot -> boot.validator()
                                                 == forger.peer().validator())
                                         .toList(),
-                                tell.memory().map(_ -> new Memory(LogState.EMPTY, List.of())));
+                                tell.memory().map(_ -> new Memory(LogState.EMPTY, List.of(), List.of())));
                     default -> message;
                 });
     }
