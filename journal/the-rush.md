@@ -52,3 +52,7 @@ took 42 more. So 3 s and 1,500 µs need less arithmetic for each bid, not tuning
 only the winners' keys before the result, and to give background work all the cores until rounds slow down.
 
 A validator that missed the whole rush has all of that to do after the close, on a cold JVM. That took 30.4 s.
+
+On one machine a quarter day uses 2,800 core-seconds, about 22 of the 32 cores throughout, and its results take 7 s. The
+likely cause is that the beat, tuned on separate machines, now stays fast there and its rounds crowd out the share work.
+That has not been profiled. [Lanes or log](lanes-or-log.md) shows how much less one chain costs on such a machine.
