@@ -93,3 +93,13 @@ Both by reasoning, not seen in any seed:
 
 - A peer hands on at most 16 bodies and 24 MB for one height. Past that, the same stall is possible.
 - Votes in flight in a lane past its owner's limit of 32 are not inherited.
+
+## The sweeps
+
+| commit | days | failures |
+| --- | --- | --- |
+| cea9452 | 93,600 finished of 100,800 | seeds 129687 and 190088: the lost batch of a vote in flight |
+| 754bb00 | 82,720 finished of 100,320 | seed 376443: the lock whose body nobody had |
+| 9b97379 | 101,480, seeds from 300000, a tenth of them 14 of 21 | none |
+
+Each bug showed about once in 50,000 to 80,000 days, so one clean sweep does not rule out another as rare.
