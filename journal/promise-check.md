@@ -86,6 +86,41 @@ on either side had receipts within a second. They were probably one request at o
 without credit only after three times its usual patience, which was then longer than the time left. That was not
 confirmed, since the record does not say where a bid was sent.
 
+## The repeat, after the last fixes
+
+The same script judged 12 more days of 75,000 bids, with new seeds, on one shared machine (load 20 to 110). Each ran once,
+and **all passed both checkers**. The last three repeat schedules after 9b97379, which changed recovery.
+
+| schedule | seed | day, s | acknowledged | missed | results, s | what the record shows |
+| --- | --- | --- | --- | --- | --- | --- |
+| *at 617d152* | | | | | | |
+| `no_quorum` | 491729190 | 120 | 57,890 | 13,871 | sealed | no stamp after the kill; deposits held |
+| `liars` | 368683821 | 40 | 71,833 | 0 | 10.0 | 6 liars: 3 to 7, and 21 |
+| `kill_entry` | 408168875 | 40 | 73,906 | 0 | 2.0 | 59 bids were certified in a dying lane and got no receipt from it |
+| `isolate_spare` | 496338195 | 40 | 74,256 | 0 | 1.6 | the 7 had the result 0.2 s after the heal |
+| `empty_disks` | 883805870 | 120 | 74,307 | 0 | 1.8 | the 6 refilled in 9 s, then were part of the only 14 |
+| `kill_all_after` | 140179744 | 40 | 74,150 | 0 | 14.3 | 7 to 8 s of that was the restart |
+| `old_disks` | 1058964766 | 120 | 74,356 | 0 | 2.0 | the 6 refilled in 9 s, then were part of the only 14 |
+| `kill_successors` | 869843803 | 40 | 74,170 | 0 | 1.4 | 2 to 8 were killed |
+| `kill_entry`, 7 validators, 3 shards | 43251113 | 40 | 74,083 | 0 | 1.6 | 2 were killed in the last 0.5 s |
+| *at 9b97379* | | | | | | |
+| `kill_all_after` | 234672896 | 40 | 74,184 | 0 | 11.9 | 6 s of that was the restart |
+| `empty_disks` | 109433453 | 120 | 74,367 | 0 | 1.9 | the 6 refilled in 12 s |
+| `liars` | 837000923 | 40 | 73,908 | 0 | 8.1 | 6 liars |
+
+Three changes that touch tests were also read, to see whether they had lost strictness.
+
+- **`liars` (f327837) is stricter than before.** Openers take shares in order of arrival, so a high number does not keep
+  the wrong blind out of use. If the leader were 17 or higher, two lies would fall on validator 21 again, and nothing
+  checks for that. The record's `faults.csv` would show it.
+- **`MarketTest` (01c3fa6, 0daf1b9) is a little weaker.** It expects the same values, and its polling only reads. But it
+  waits up to 60 s where the promise says a few, and passes over any wrong value on the way, not only the stale one. Its
+  check of funds under a waiting payout now passes on the trader's own receipts alone, so it no longer shows that the
+  client uses the validators' `held`. It still checks `held` itself.
+- **Stalled tips (123618f) are sound.** A slot counts once, a tip gives no receipt, and the cut and the ledger do not read
+  this view. The test would fail without the sweep, or if a deposit counted twice. It does not cover a withdrawal in a
+  stalled tip, which frees its deposit in the view although the cut could still leave it out.
+
 ## Not checked
 
-Separate machines, real power loss, a whole standard day, and faults on more than one shard.
+Separate machines, real power loss, a whole standard day, and any fault but `kill_entry` on more than one shard.
