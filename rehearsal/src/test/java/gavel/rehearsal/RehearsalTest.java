@@ -20,7 +20,7 @@ class RehearsalTest {
 
     @Test
     void lotsOpenWhenTheQuorumReturns() throws Exception {
-        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 5), 4, 3, Scenario.CALM)
+        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 5, 0), 4, 3, Scenario.CALM)
                 .write(dir.resolve("day"));
         Files.writeString(dir.resolve("day/faults.csv"), """
                 at_ms,action,validators,value

@@ -60,6 +60,13 @@ public final class WorkloadCommand extends Action {
     private double amendPercent;
 
     @Option(
+            names = "--unopenable",
+            paramLabel = "PERCENT",
+            description =
+                    "Make this share of the bids unopenable: well signed and proved, with a body that does not decrypt.")
+    private double unopenablePercent;
+
+    @Option(
             names = "--recipe-only",
             description = "Leave bids.csv out. The rehearsal then makes the bids from the seed.")
     private boolean recipeOnly;
@@ -67,7 +74,14 @@ public final class WorkloadCommand extends Action {
     @Override
     protected Exit run() throws IOException {
         Recipe recipe = new Recipe(
-                scale, seed, Math.clamp(seconds * 1000L, 0, Integer.MAX_VALUE), steady, burst, flood, amendPercent);
+                scale,
+                seed,
+                Math.clamp(seconds * 1000L, 0, Integer.MAX_VALUE),
+                steady,
+                burst,
+                flood,
+                amendPercent,
+                unopenablePercent);
         Workload workload = StandardDay.make(recipe, size.validators, size.threshold(), scenario);
         if (recipeOnly) {
             workload.writeWithoutBids(dir);

@@ -9,9 +9,17 @@ package gavel.rehearsal.workload;
  * @param burst extra good bids that one account sends in one instant, 5 s before the close
  * @param flood extra forged bids a second from that account, through the last 10 s
  * @param amendPercent the percentage of rows that replace or withdraw an earlier one
+ * @param unopenablePercent the percentage of bids made unopenable, on top of the few that every day has
  */
 public record Recipe(
-        double scale, long seed, int biddingMs, boolean steady, int burst, int flood, double amendPercent) {
+        double scale,
+        long seed,
+        int biddingMs,
+        boolean steady,
+        int burst,
+        int flood,
+        double amendPercent,
+        double unopenablePercent) {
     public static final int STANDARD_BIDS = 1_500_000;
     public static final int STANDARD_BIDDING_MS = 120_000;
 
@@ -28,10 +36,13 @@ public record Recipe(
         if (!(amendPercent >= 0 && amendPercent <= 50)) {
             throw new IllegalArgumentException("from 0 to 50 percent of the rows can be amendments");
         }
+        if (!(unopenablePercent >= 0 && unopenablePercent <= 100)) {
+            throw new IllegalArgumentException("from 0 to 100 percent of the bids can be unopenable");
+        }
     }
 
     public static Recipe standard(double scale, long seed) {
-        return new Recipe(scale, seed, STANDARD_BIDDING_MS, false, 0, 0, 0);
+        return new Recipe(scale, seed, STANDARD_BIDDING_MS, false, 0, 0, 0, 0);
     }
 
     public int bids() {

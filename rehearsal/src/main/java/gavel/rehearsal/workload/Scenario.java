@@ -27,8 +27,13 @@ import java.util.stream.IntStream;
 public enum Scenario {
     CALM,
     KILL_SPARE,
+    KILL_SPARE_5S,
     KILL_SPARE_LATE,
     KILL_SUCCESSORS,
+    PAUSE_SUCCESSORS,
+    ISOLATE_SUCCESSORS,
+    KILL_LEADER,
+    KILL_TENTH,
     KILL_ENTRY,
     PAUSE_SPARE,
     ISOLATE_SPARE,
@@ -75,8 +80,13 @@ public enum Scenario {
                     s.add(-10_000, KILL, i * all / spare, 1);
                 }
             }
+            case KILL_SPARE_5S -> s.add(-5_000, KILL, 0, spare);
             case KILL_SPARE_LATE -> s.add(-3_000, KILL, 0, spare);
             case KILL_SUCCESSORS -> s.add(-1_000, KILL, 0, spare);
+            case PAUSE_SUCCESSORS -> s.add(-1_000, PAUSE, 0, spare).add(10_000, RESUME, 0, spare);
+            case ISOLATE_SUCCESSORS -> s.add(-1_000, ISOLATE, 0, spare).add(10_000, HEAL, 0, 0);
+            case KILL_LEADER -> s.add(-1_000, KILL, 0, Math.min(spare, 1));
+            case KILL_TENTH -> s.add(-1_000, KILL, 0, Math.min(spare, Math.max(1, all / 10)));
             case KILL_ENTRY -> {
                 // A busy lane always has a batch between its certificate and its receipts.
                 for (int i = 0; i < spare; i++) {

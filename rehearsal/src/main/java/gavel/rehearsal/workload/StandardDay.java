@@ -177,6 +177,10 @@ public final class StandardDay implements Workload.Bids {
         }
 
         private Flaw flaw() {
+            // A recipe that asks for none must not draw, or its seed would no longer give the day that it gave.
+            if (rows > 0 && recipe.unopenablePercent() > 0 && random.nextDouble(100) < recipe.unopenablePercent()) {
+                return Flaw.UNOPENABLE;
+            }
             double draw = random.nextDouble();
             if (rows == 0 || draw >= 3 * INVALID_SHARE + RESENT_SHARE) {
                 return Flaw.NONE;

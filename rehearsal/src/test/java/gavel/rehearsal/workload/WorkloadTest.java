@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,10 +48,39 @@ class WorkloadTest {
                 .isGreaterThan(2_000);
     }
 
+    @Test
+    void theAskedShareIsUnopenable() {
+        List<BidRow> bids = StandardDay.make(new Recipe(0.02, 7, 20_000, false, 0, 0, 0, 10), 21, 14, Scenario.CALM)
+                .bids()
+                .where(_ -> true);
+
+        assertThat(share(bids, bid -> bid.flaw() == Flaw.UNOPENABLE)).isCloseTo(0.102, within(0.005));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL_SPARE_5S, -5000, KILL, 7",
+        "PAUSE_SUCCESSORS, -1000, PAUSE, 7",
+        "ISOLATE_SUCCESSORS, -1000, ISOLATE, 7",
+        "KILL_LEADER, -1000, KILL, 1",
+        "KILL_TENTH, -1000, KILL, 2"
+    })
+    void aScheduleHitsTheLeaderAndItsSuccessors(Scenario scenario, long atMs, Fault.Action action, int count) {
+        assertThat(StandardDay.make(Recipe.standard(0.001, 1), 21, 14, scenario)
+                        .faults()
+                        .getFirst())
+                .isEqualTo(new Fault(
+                        atMs,
+                        action,
+                        List.of(),
+                        IntStream.range(0, count).boxed().toList(),
+                        ""));
+    }
+
     @ParameterizedTest
     @EnumSource
     void aDayReadsBackAsItWasWritten(Scenario scenario) throws IOException {
-        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10), 21, 14, scenario);
+        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario);
         written.write(dir.resolve("whole"));
         written.writeWithoutBids(dir.resolve("recipe"));
 
