@@ -42,7 +42,7 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Ten TLS servers with real keys, of which seven certify and three may lie. A test scripts what they answer. */
-final class ScriptedCluster implements AutoCloseable {
+public final class ScriptedCluster implements AutoCloseable {
     static final int SIZE = 10;
     static final int QUORUM = 7;
     static final int LIARS = 2 * QUORUM - SIZE - 1;
@@ -72,7 +72,7 @@ final class ScriptedCluster implements AutoCloseable {
         void answer(Asked asked);
     }
 
-    final Cluster cluster;
+    public final Cluster cluster;
     final Queue<Asked> heard = new ConcurrentLinkedQueue<>();
     volatile Script script = _ -> {};
 
@@ -81,7 +81,7 @@ final class ScriptedCluster implements AutoCloseable {
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<Integer> turns = new ArrayList<>();
 
-    ScriptedCluster() throws Exception {
+    public ScriptedCluster() throws Exception {
         SecureRandom random = new SecureRandom();
         List<Roster.Member> members = new ArrayList<>();
         for (int validator = 1; validator <= SIZE; validator++) {

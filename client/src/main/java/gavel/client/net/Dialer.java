@@ -50,7 +50,6 @@ public final class Dialer implements AutoCloseable {
                 .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(roster)))
                 .setVerifyHost(false)
                 .setConnectTimeout(CONNECT_TIMEOUT_MS)
-                .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                 .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
     }
 
@@ -70,7 +69,8 @@ public final class Dialer implements AutoCloseable {
         try {
             return agent.connect(
                             new HttpConnectOptions().setHost(endpoint.host()).setPort(endpoint.apiPort()))
-                    .compose(connection -> requireKeyOf(validator, connection));
+                    .compose(connection -> requireKeyOf(validator, connection))
+                    .map(Dialer::widen);
         } catch (IllegalStateException closing) {
             // Closing ends each connection, and its client then tries to replace it.
             return Future.failedFuture(closing);
@@ -80,6 +80,12 @@ public final class Dialer implements AutoCloseable {
     @Override
     public void close() {
         vertx.close().await();
+    }
+
+    /** Vert.x has an option for the connection's window, but applies it only to pooled connections. */
+    private static HttpClientConnection widen(HttpClientConnection connection) {
+        connection.setWindowSize(WINDOW_BYTES);
+        return connection;
     }
 
     /** The handshake passes any member's key, and one member must not be counted as several. */
