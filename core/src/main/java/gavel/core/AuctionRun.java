@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.CloseTimes.Step;
 import gavel.core.close.Closing;
 import gavel.core.lane.Lanes;
 import gavel.core.message.LaneMessage;
@@ -45,12 +46,10 @@ final class AuctionRun {
         this.self = shared.self();
         this.auction = listed;
         this.lanes = new Lanes(self, () -> auction, this::open, shared.heldCents(), this::advanceSoon);
-        this.closing = new Closing(
-                self,
-                listed.id(),
-                listed.listing().closeNs(),
-                lanes,
-                proof -> shared.submit().accept(new Command.CloseShard(proof)));
+        this.closing = new Closing(self, listed.id(), listed.listing().closeNs(), lanes, proof -> {
+            reach(Step.REPORTS);
+            shared.submit().accept(new Command.CloseShard(proof));
+        });
         this.opening = newOpening();
         this.tallying = newTallying();
         this.unsettledAtNs = self.host().monotonicNs();
@@ -83,6 +82,10 @@ final class AuctionRun {
         });
         opening.advance();
         tallying.advance();
+        auction.closeEntry().ifPresent(_ -> reach(Step.CLOSE_ENTRY));
+        auction.unlock().ifPresent(_ -> reach(Step.UNLOCK));
+        opening.opened().ifPresent(_ -> reach(Step.AMOUNTS));
+        auction.result().ifPresent(_ -> reach(Step.SETTLEMENT));
     }
 
     boolean isSettled() {
@@ -135,6 +138,10 @@ final class AuctionRun {
         memories.values().forEach(memory -> lanes.inheritTips(memory.tips()));
         memories.forEach((peer, memory) -> lanes.inheritPromises(peer, memory.promises()));
         memories.values().forEach(memory -> memory.yourReport().ifPresent(closing::inheritSeal));
+    }
+
+    private void reach(Step step) {
+        self.closeTimes().reach(auction.listing(), step);
     }
 
     private boolean open() {

@@ -19,6 +19,7 @@ public final class Self {
     private final Host host;
     private final List<Peer> shardPeers;
     private final Liveness liveness;
+    private final CloseTimes closeTimes;
     private Boots boots;
     private boolean active;
 
@@ -31,6 +32,7 @@ public final class Self {
                 .mapToObj(validator -> new Peer(validator, peer.shard()))
                 .toList();
         this.liveness = new Liveness(cluster, peer.validator(), host);
+        this.closeTimes = new CloseTimes(host);
         this.boots = Boots.none(cluster.size());
     }
 
@@ -64,6 +66,10 @@ public final class Self {
 
     public Liveness liveness() {
         return liveness;
+    }
+
+    public CloseTimes closeTimes() {
+        return closeTimes;
     }
 
     public Boots boots() {

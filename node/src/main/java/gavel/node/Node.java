@@ -77,6 +77,7 @@ public final class Node implements AutoCloseable {
             metrics.watch(monitor);
             metrics.watch(network);
             metrics.watch(workers);
+            metrics.watch(validator.self().closeTimes());
             metrics.watch(store, config.data());
             metrics.gauge("client_connections", "Open connections to the API", server::connections);
 

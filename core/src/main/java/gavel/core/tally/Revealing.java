@@ -1,5 +1,6 @@
 package gavel.core.tally;
 
+import gavel.core.CloseTimes.Step;
 import gavel.core.Host;
 import gavel.core.Self;
 import gavel.core.lane.FirmLanes;
@@ -54,6 +55,7 @@ final class Revealing {
     void advance() {
         if (!started && auction.closeEntry().isPresent() && lanes.complete()) {
             started = true;
+            self.closeTimes().reach(auction.listing(), Step.BATCHES);
             rank();
         }
         Prepared prepared = waiting;
@@ -83,6 +85,7 @@ final class Revealing {
                 .forEach(part -> self.host().work(Host.Priority.NORMAL, () -> paging.encode(part, parts), pages -> {
                     done.put(part, pages);
                     if (done.size() == parts) {
+                        self.closeTimes().reach(auction.listing(), Step.ROWS);
                         waiting = new Prepared(
                                 paging,
                                 done.values().stream().flatMap(List::stream).toList());

@@ -1,5 +1,6 @@
 package gavel.core.tally;
 
+import gavel.core.CloseTimes;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Self;
@@ -113,6 +114,7 @@ public final class Tallying {
         revealing.advance();
         Optional<CertifiedResult> result = auction.result().or(() -> courier.get(Item.RESULT, CertifiedResult.class));
         if (result.isPresent() && begun.add(Step.PUBLISHING)) {
+            reach(CloseTimes.Step.RESULT);
             results.publish(result.get(), () -> {
                 resultStored = true;
                 onChange.run();
@@ -190,7 +192,14 @@ public final class Tallying {
     private record Proposal(Digest statement, Function<Certificate, Certified> certify) {}
 
     private void open(Supplier<Proposal> job) {
-        self.host().work(Host.Priority.NORMAL, job, proposal -> outcome.open(proposal.statement(), proposal.certify()));
+        self.host().work(Host.Priority.NORMAL, job, proposal -> {
+            reach(CloseTimes.Step.VOTE);
+            outcome.open(proposal.statement(), proposal.certify());
+        });
+    }
+
+    private void reach(CloseTimes.Step step) {
+        self.closeTimes().reach(auction.listing(), step);
     }
 
     /** Only once the outcome is certified, so that the disk and the workers never hold that up. */
@@ -199,6 +208,7 @@ public final class Tallying {
             Digest root = revealed.tally().revealed();
             results.keep(revealed, () -> {
                 rowsStored = true;
+                reach(CloseTimes.Step.STORED);
                 if (!stopped && !settled()) {
                     storage.open(
                             RowsStored.statement(auction.id(), root),

@@ -1,5 +1,6 @@
 package gavel.node.watch;
 
+import gavel.core.CloseTimes;
 import gavel.core.Host.Priority;
 import gavel.crypto.group.Group;
 import gavel.node.host.Workers;
@@ -102,6 +103,18 @@ public final class Metrics {
                         value.call(workers.waiting(priority), priority.name().toLowerCase(Locale.ROOT));
                     }
                 })
+                .register(registry);
+    }
+
+    public void watch(CloseTimes closeTimes) {
+        GaugeWithCallback.builder()
+                .name("gavel_close_step_seconds")
+                .help("How long after the latest close each step was reached")
+                .labelNames("step")
+                .callback(value -> closeTimes
+                        .latest()
+                        .ifPresent(times -> times.steps()
+                                .forEach((step, after) -> value.call(after.toMillis() / 1e3, step.toString()))))
                 .register(registry);
     }
 

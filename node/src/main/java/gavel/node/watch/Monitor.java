@@ -1,5 +1,6 @@
 package gavel.node.watch;
 
+import gavel.core.CloseTimes;
 import gavel.core.Validator;
 import gavel.node.host.CoreThread;
 import gavel.node.net.Network;
@@ -26,6 +27,7 @@ public final class Monitor {
     private volatile long lookedNs = System.nanoTime();
     private volatile long lateNs;
     private int skewedLooks;
+    private long loggedCloseNs;
 
     /** Call it before the core thread starts. */
     public Monitor(Validator validator, CoreThread core, Network<?> network) {
@@ -82,7 +84,15 @@ public final class Monitor {
             LOG.info("a quorum is heard voting");
         }
         watchClock(now);
+        validator.self().closeTimes().latest().ifPresent(this::logOnceSettled);
         core.after(PERIOD, this::look);
+    }
+
+    private void logOnceSettled(CloseTimes.Times times) {
+        if (times.closeNs() != loggedCloseNs && times.steps().containsKey(CloseTimes.Step.SETTLEMENT)) {
+            loggedCloseNs = times.closeNs();
+            LOG.info("auction {} is settled; ms after the close: {}", times.auction(), times);
+        }
     }
 
     private void watchClock(Health now) {
