@@ -113,6 +113,7 @@ final class AuctionRun {
         switch (message) {
             case LaneMessage.Propose propose -> lanes.onPropose(sender, propose.batch());
             case LaneMessage.Voted voted -> lanes.onVoted(sender, voted);
+            case LaneMessage.VotedOnCut voted -> lanes.onVoted(sender, voted);
             case LaneMessage.Have have -> lanes.onHave(sender, have);
             case LaneMessage.Tips tips -> lanes.absorb(sender, tips.tips());
             case LaneMessage.Batches batches -> lanes.onBatches(sender, batches);

@@ -182,6 +182,13 @@ final class Lane {
         return chain.get(number - 1);
     }
 
+    /** The header of a certified batch, if the batch is held. */
+    Optional<BatchHeader> header(int number, Digest digest) {
+        return Optional.ofNullable(number <= chain.size() ? batch(number) : certifiedAboveChain.get(number))
+                .filter(held -> held.digest().equals(digest))
+                .map(Held::header);
+    }
+
     /** The batch, if it is held and certain to be in the cut. */
     Optional<StampedBatch> firm(int number) {
         OptionalLong stampNs = number <= chain.size() ? firmStampNs(number) : OptionalLong.empty();

@@ -32,6 +32,9 @@ public final class Lanes {
     /** How long after the seal a batch in flight may still get its receipts, from voters whose clocks are later. */
     private static final Duration GRACE = Duration.ofMillis(250);
 
+    /** How long the last batch's clients wait for the cut, and for the receipts that follow from it. */
+    private static final Duration CUT_GRACE = Duration.ofSeconds(1);
+
     private static final int TICKS_PER_COMPARISON = 3;
     private static final int TICKS_PER_SWEEP = 10;
 
@@ -119,6 +122,12 @@ public final class Lanes {
     }
 
     public void onVoted(int sender, LaneMessage.Voted voted) {
+        if (owner != null) {
+            owner.lane().onVote(sender, voted);
+        }
+    }
+
+    public void onVoted(int sender, LaneMessage.VotedOnCut voted) {
         if (owner != null) {
             owner.lane().onVote(sender, voted);
         }
@@ -224,7 +233,9 @@ public final class Lanes {
         ended = true;
         if (owner != null) {
             owner.lane().refuseWaiting(reason);
-            self.host().after(GRACE, owner.lane()::release);
+            owner.lane().awaitCut();
+            self.host().after(GRACE, owner.lane()::releaseUncertified);
+            self.host().after(CUT_GRACE, owner.lane()::release);
         }
         checker.advance();
     }
@@ -233,6 +244,7 @@ public final class Lanes {
     public void cut(Cut cut) {
         if (!replica.isCut()) {
             replica.cut(cut);
+            CutVotes.send(self, replica, cut, auction.get().listing().closeNs() - 1);
             checker.restamp();
             fetcher.advance();
             checker.advance();

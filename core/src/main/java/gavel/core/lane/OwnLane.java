@@ -35,9 +35,17 @@ final class OwnLane {
     /** How much of a batch bulk senders may fill. It keeps everyone else's rounds short. */
     private static final int BULK_PER_BATCH = 512;
 
-    private record Waiting(Digest slot, Entries entry, List<Request.Seat> seats) {}
+    private record Waiting(Digest slot, Entries entry, List<Request.Seat> seats) {
+        void release() {
+            seats.forEach(Request.Seat::pending);
+            seats.clear();
+        }
+    }
 
     private record Round(Batch batch, MerkleTree tree, List<Waiting> members, Ballot ballot, long startNs) {}
+
+    /** The votes that the cut will bring if it ends on the certified batch. */
+    private record CutRound(BatchHeader header, Ballot ballot) {}
 
     private final Self self;
     private final Replica replica;
@@ -50,6 +58,8 @@ final class OwnLane {
     private @Nullable Round voting;
     private @Nullable Round certified;
     private @Nullable CertifiedHeader last;
+    private @Nullable CutRound cutRound;
+    private boolean awaitsCut;
     private long sentNs;
     private long resendAfterNs;
     private long lastRoundNs;
@@ -123,10 +133,29 @@ final class OwnLane {
         }
     }
 
+    void onVote(int sender, LaneMessage.VotedOnCut voted) {
+        if (cutRound instanceof CutRound(BatchHeader header, Ballot ballot)
+                && ballot.statement().equals(voted.header())) {
+            ballot.add(sender, voted.vote()).ifPresent(certificate -> {
+                cutRound = null;
+                CertifiedHeader proof = new CertifiedHeader(header, certificate);
+                replica.certify(proof);
+                acknowledge(certified, proof);
+            });
+        }
+    }
+
     /** Asks again for missing votes, and lets clients go elsewhere if they are long in coming. */
     void tick() {
         Round round = voting;
-        if (round == null || self.host().monotonicNs() - sentNs < resendAfterNs) {
+        if (round == null) {
+            return;
+        }
+        // A lane that is merely slow keeps its clients: sent away, they would put the same entries in other slow lanes.
+        if (!self.liveness().hasQuorum() || self.host().monotonicNs() - round.startNs() >= HOPELESS_NS) {
+            release();
+        }
+        if (self.host().monotonicNs() - sentNs < resendAfterNs) {
             return;
         }
         List<Peer> silent = self.shardPeers().stream()
@@ -136,9 +165,15 @@ final class OwnLane {
         self.host().send(silent, new LaneMessage.Propose(round.batch()));
         sentNs = self.host().monotonicNs();
         resendAfterNs = Math.max(resendAfterNs, Math.min(2 * resendAfterNs, STALLED_NS));
-        // A lane that is merely slow keeps its clients: sent away, they would put the same entries in other slow lanes.
-        if (!self.liveness().hasQuorum() || self.host().monotonicNs() - round.startNs() >= HOPELESS_NS) {
-            release();
+    }
+
+    /** Bidding is over, so the certified batch may get its receipts from the cut and not from another round. */
+    void awaitCut() {
+        awaitsCut = true;
+        if (last != null) {
+            BatchHeader header =
+                    CutVotes.after(last.header(), last.certificate().stampNs(self.cluster()));
+            cutRound = new CutRound(header, new Ballot(self.cluster(), self.shard(), header.digest()));
         }
     }
 
@@ -155,9 +190,13 @@ final class OwnLane {
 
     /** Tells every waiting client that there is no receipt yet. The entries stay in the lane. */
     void release() {
-        for (Waiting waiting : unanswered.values()) {
-            waiting.seats().forEach(Request.Seat::pending);
-            waiting.seats().clear();
+        unanswered.values().forEach(Waiting::release);
+    }
+
+    /** The same for the batch that is out for votes, which no cut can hold. */
+    void releaseUncertified() {
+        if (voting != null) {
+            voting.members().forEach(Waiting::release);
         }
     }
 
@@ -193,6 +232,13 @@ final class OwnLane {
         last = certificate;
         replica.certify(certificate);
         advance();
+        if (awaitsCut) {
+            awaitCut();
+        }
+        acknowledge(receipted, certificate);
+    }
+
+    private void acknowledge(@Nullable Round receipted, CertifiedHeader certificate) {
         if (receipted == null) {
             return;
         }
@@ -202,6 +248,7 @@ final class OwnLane {
             unanswered.remove(waiting.slot());
             book.place(waiting.slot(), receipted.batch().header(), i);
             waiting.seats().forEach(seat -> seat.acknowledge(receipt));
+            waiting.seats().clear();
         }
     }
 

@@ -7,12 +7,14 @@ import java.time.Duration;
  * When a lane may start a round: once in each beat of the physical clock. All lanes keep the same beat, so a voter gets
  * their batches together and spends one signature check and one fsync on the lot. A wrong clock loses only that saving.
  *
- * <p>A round costs every voter the same however few bids it carries, so the beat doubles while that takes more than its
- * part of a slow or shared machine. Just before the close it never does: a longer wait there is a missed bid.
+ * <p>A round costs every voter the same however few bids it carries. So the beat is fastest only near the close, and
+ * doubles while rounds take more than their part of a slow or shared machine. Just before the close it never does: a
+ * longer wait there is a missed bid.
  */
 final class Pace {
     private static final long FASTEST_NS = Duration.ofMillis(30).toNanos();
     private static final long SLOWEST_NS = 8 * FASTEST_NS;
+    private static final long NEAR_NS = Duration.ofSeconds(10).toNanos();
     private static final long SPRINT_NS = Duration.ofMillis(1500).toNanos();
 
     /** Checking certificates may take one part in this many of the core thread's time. */
@@ -33,13 +35,14 @@ final class Pace {
 
     /** Records that checking the signatures of this many proposals took this long. One pause moves the average only a little. */
     void checked(int proposals, long tookNs) {
-        long eachNs = Math.min(tookNs / proposals, SLOWEST_NS / lanes / PARTS);
+        long eachNs = Math.min(tookNs / Math.max(proposals, 1), SLOWEST_NS / lanes / PARTS);
         voteNs += (eachNs - voteNs) * Math.min(proposals, SMOOTHING / 8) / SMOOTHING;
     }
 
     long beatNs() {
-        long beatNs = FASTEST_NS;
-        while (host.wallNs() < closeNs - SPRINT_NS && beatNs < voteNs * lanes * PARTS) {
+        long leftNs = closeNs - host.wallNs();
+        long beatNs = leftNs > NEAR_NS ? 2 * FASTEST_NS : FASTEST_NS;
+        while (leftNs > SPRINT_NS && beatNs < voteNs * lanes * PARTS) {
             beatNs *= 2;
         }
         return beatNs;

@@ -6,12 +6,17 @@ import gavel.protocol.Listing;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.LaneId;
 import gavel.protocol.quorum.Checks;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -20,8 +25,8 @@ import java.util.stream.IntStream;
  * open here, and only after the batch is on disk. It does not look at signatures or proofs of bids.
  */
 final class Voter {
-    /** Proposals that arrive this close together share one signature check and one fsync. */
-    private static final Duration GATHER = Duration.ofMillis(3);
+    /** Proposals that arrive within one such part of a beat share one signature check and one fsync. */
+    private static final int GATHERINGS_PER_BEAT = 8;
 
     private record Proposal(int sender, Batch batch, Digest digest) {}
 
@@ -58,9 +63,14 @@ final class Voter {
             return;
         }
         if (gathered.isEmpty()) {
-            self.host().after(GATHER, this::decide);
+            List<Proposal> gathering = gathered;
+            self.host().after(Duration.ofNanos(pace.beatNs() / GATHERINGS_PER_BEAT), () -> decide(gathering));
         }
         gathered.add(proposal);
+        if (gathered.size() == self.cluster().size()) {
+            List<Proposal> gathering = gathered;
+            self.host().after(Duration.ZERO, () -> decide(gathering));
+        }
     }
 
     private boolean isWanted(Proposal proposal) {
@@ -70,24 +80,33 @@ final class Voter {
                 .orElse(true);
     }
 
-    private void decide() {
-        List<Proposal> proposals = gathered;
+    /** Takes each lane's highest proposal first. Its certificate vouches for those below, so a late voter catches up. */
+    private void decide(List<Proposal> gathering) {
+        if (gathering.isEmpty()) {
+            return;
+        }
+        List<Proposal> left = gathering.stream()
+                .sorted(Comparator.comparingInt(
+                        proposal -> -proposal.batch().header().number()))
+                .toList();
+        gathering.clear();
         gathered = new ArrayList<>();
-        Checks checks = new Checks(self.cluster());
-        List<BooleanSupplier> verdicts = new ArrayList<>();
-        proposals.forEach(proposal -> verdicts.add(check(proposal.batch(), checks)));
-        long startNs = self.host().monotonicNs();
-        List<Boolean> sound =
-                verdicts.stream().map(BooleanSupplier::getAsBoolean).toList();
-        pace.checked(proposals.size(), self.host().monotonicNs() - startNs);
         List<Proposal> accepted = new ArrayList<>();
-        for (int i = 0; i < proposals.size(); i++) {
-            Proposal proposal = proposals.get(i);
-            if (!sound.get(i)) {
-                allowances.exhaust(proposal.sender());
-            } else if (accept(proposal.batch(), proposal.digest()) && open.getAsBoolean()) {
-                accepted.add(proposal);
+        while (!left.isEmpty()) {
+            Map<LaneId, Proposal> highest = new TreeMap<>();
+            List<Proposal> lower = new ArrayList<>();
+            for (Proposal proposal : left) {
+                if (isWanted(proposal)
+                        && highest.putIfAbsent(proposal.batch().header().lane(), proposal) != null) {
+                    lower.add(proposal);
+                }
             }
+            for (Proposal proposal : sound(List.copyOf(highest.values()))) {
+                if (accept(proposal.batch(), proposal.digest()) && open.getAsBoolean()) {
+                    accepted.add(proposal);
+                }
+            }
+            left = lower;
         }
         if (!accepted.isEmpty()) {
             vote(accepted);
@@ -95,7 +114,25 @@ final class Voter {
         onChange.run();
     }
 
-    private BooleanSupplier check(Batch batch, Checks checks) {
+    private List<Proposal> sound(List<Proposal> proposals) {
+        Checks checks = new Checks(self.cluster());
+        List<BooleanSupplier> verdicts =
+                proposals.stream().map(proposal -> check(proposal, checks)).toList();
+        long startNs = self.host().monotonicNs();
+        List<Proposal> sound = new ArrayList<>();
+        for (int i = 0; i < proposals.size(); i++) {
+            if (verdicts.get(i).getAsBoolean()) {
+                sound.add(proposals.get(i));
+            } else {
+                allowances.exhaust(proposals.get(i).sender());
+            }
+        }
+        pace.checked(proposals.size(), self.host().monotonicNs() - startNs);
+        return sound;
+    }
+
+    private BooleanSupplier check(Proposal proposal, Checks checks) {
+        Batch batch = proposal.batch();
         Entries entries = batch.entries();
         // An empty batch exists only to give receipts for a full one, so the cap on entries caps batches too.
         boolean useful = entries.count() > 0
@@ -108,9 +145,15 @@ final class Voter {
                 || IntStream.range(0, entries.count()).anyMatch(i -> entries.lot(i) >= lots)) {
             return Checks.FAILED;
         }
+        Optional<Lane> lane = replica.find(batch.header().lane());
         List<BooleanSupplier> verdicts = new ArrayList<>();
-        verdicts.add(batch.signedHeader().check(checks));
-        batch.previous().ifPresent(before -> verdicts.add(before.check(checks)));
+        if (lane.filter(it -> it.misses(batch.header().number(), proposal.digest()))
+                .isEmpty()) {
+            verdicts.add(batch.signedHeader().check(checks));
+            if (!batch.previous().equals(lane.flatMap(Lane::best))) {
+                batch.previous().ifPresent(before -> verdicts.add(before.check(checks)));
+            }
+        }
         return Checks.all(verdicts);
     }
 

@@ -127,6 +127,26 @@ class VoterTest {
     }
 
     @Test
+    void aLateVoterKeepsEveryBatchAndVotesOnlyForTheNewest() {
+        Batch two = after(certify(one, 5), bid(1));
+        Batch three = after(certify(two, 6), bid(1));
+        List.of(one, two, three).forEach(batch -> bench.lanes.onPropose(2, batch));
+        bench.host.runMs(200);
+        assertThat(bench.host.take(LaneMessage.Voted.class))
+                .extracting(LaneMessage.Voted::batch)
+                .containsExactly(three.header().digest());
+        assertThat(bench.host.take(LaneMessage.Fetch.class)).isEmpty();
+        assertThat(bench.lanes.firm().firm(LANE)).hasSize(1);
+    }
+
+    @Test
+    void aForgedHigherBatchDoesNotCostTheRealOneItsVote() {
+        CertifiedHeader forged = new CertifiedHeader(one.header(), ALL.certify(Digest.ZERO, 5));
+        bench.lanes.onPropose(3, after(forged, bid(1)));
+        assertThat(bench.propose(one)).isPresent();
+    }
+
+    @Test
     void capsAnOwnersLanes() {
         Entries entry = bid(1);
         for (int boot = 1; boot <= Limits.LANES_PER_OWNER + 1; boot++) {
