@@ -96,9 +96,11 @@ final class Voter {
             Map<LaneId, Proposal> highest = new TreeMap<>();
             List<Proposal> lower = new ArrayList<>();
             for (Proposal proposal : left) {
-                if (isWanted(proposal)
-                        && highest.putIfAbsent(proposal.batch().header().lane(), proposal) != null) {
+                LaneId lane = proposal.batch().header().lane();
+                if (highest.containsKey(lane)) {
                     lower.add(proposal);
+                } else if (isWanted(proposal)) {
+                    highest.put(lane, proposal);
                 }
             }
             for (Proposal proposal : sound(List.copyOf(highest.values()))) {
