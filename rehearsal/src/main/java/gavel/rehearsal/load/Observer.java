@@ -52,19 +52,19 @@ public final class Observer implements AutoCloseable {
         return status(peer).join().filter(Status::ready).isPresent();
     }
 
-    /** Whether every process has been able to give receipts. */
+    /** Whether every process has been able to give receipts. It asks a whole shard at a time. */
     public boolean allReady() {
         Cluster cluster = client.cluster();
-        for (int shard = 0; shard < cluster.shards(); shard++) {
-            for (int validator = 1; validator <= cluster.size(); validator++) {
-                Peer peer = new Peer(validator, shard);
-                if (!seenReady.contains(peer) && !ready(peer)) {
-                    return false;
-                }
-                seenReady.add(peer);
-            }
-        }
-        return true;
+        return IntStream.range(0, cluster.shards()).allMatch(shard -> {
+            CompletableFuture.allOf(IntStream.rangeClosed(1, cluster.size())
+                            .mapToObj(validator -> new Peer(validator, shard))
+                            .filter(peer -> !seenReady.contains(peer))
+                            .map(peer -> status(peer)
+                                    .thenAccept(status -> status.filter(Status::ready).ifPresent(_ -> seenReady.add(peer))))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
+            return seenReady.size() >= (shard + 1) * cluster.size();
+        });
     }
 
     /** The log's leader, by the word of most of some validators. It does not wait for the rest. */
