@@ -64,6 +64,12 @@ public record Plan(Path dir, Settings settings, Workload workload) {
             throws IOException {
         Workload workload = Workload.read(workloadDir);
         long bids = workload.check();
+        if (workload.faults().stream()
+                .flatMap(fault -> fault.shards().stream())
+                .anyMatch(shard -> shard >= choices.shards())) {
+            throw new IllegalArgumentException(
+                    "faults.csv names a shard past the last, which is " + (choices.shards() - 1));
+        }
         Folders.createEmpty(dir);
         workload.writeWithoutBids(dir.resolve("workload"));
         if (Files.exists(workloadDir.resolve("bids.csv"))) {

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a day's faults allow and what they leave promised: when there was a quorum, and whose clocks were right. The
@@ -48,7 +49,7 @@ public final class Timeline {
         }
     }
 
-    /** The validators that are neither killed nor paused once every fault is applied. */
+    /** The validators whose first process, which serves results, is neither killed nor paused once every fault is applied. */
     public Set<Integer> runningAtEnd() {
         return states.lastEntry().getValue().running();
     }
@@ -63,11 +64,14 @@ public final class Timeline {
 
     /** Whether a quorum was honest and untouched by any fault. */
     boolean hadSteadyQuorum() {
-        long touched = faults.stream()
-                .flatMap(fault -> fault.validators().stream())
-                .distinct()
-                .count();
-        return day.validators() - touched >= day.threshold();
+        return shards().allMatch(shard -> {
+            long touched = faults.stream()
+                    .filter(fault -> fault.reaches(shard))
+                    .flatMap(fault -> fault.validators().stream())
+                    .distinct()
+                    .count();
+            return day.validators() - touched >= day.threshold();
+        });
     }
 
     /** How far a stamp, or the end of bidding, can be from true time. A few wrong clocks cannot move either. */
@@ -134,9 +138,25 @@ public final class Timeline {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** The first shard and those with faults of their own. Those are only kills, so no other shard is worse off. */
+    private Stream<Integer> shards() {
+        return Stream.concat(Stream.of(0), faults.stream().flatMap(fault -> fault.shards().stream()))
+                .distinct();
+    }
+
+    /** The first shard's state, except that results are due only while every shard has a quorum. */
     private State stateAt(long atMs) {
+        State first = stateAt(atMs, 0);
+        boolean everywhere =
+                shards().noneMatch(shard -> stateAt(atMs, shard).honestQuorum().isEmpty());
+        return everywhere ? first : new State(first.running(), Set.of(), first.couldOpen());
+    }
+
+    private State stateAt(long atMs, int shard) {
         Conditions conditions = new Conditions(day.validators());
-        faults.stream().filter(fault -> fault.atMs() <= atMs).forEach(conditions::apply);
+        faults.stream()
+                .filter(fault -> fault.atMs() <= atMs && fault.reaches(shard))
+                .forEach(conditions::apply);
         Set<Integer> running = IntStream.rangeClosed(1, day.validators())
                 .filter(conditions::running)
                 .boxed()

@@ -159,6 +159,9 @@ public final class Supervisor implements AutoCloseable {
         Conditions conditions = new Conditions(day.validators());
         for (int i = 0; i < faults.size(); i++) {
             Fault fault = faults.resolved(i);
+            if (!fault.reaches(process.folder().peer().shard())) {
+                continue;
+            }
             clock.sleepUntilMs(fault.atMs());
             conditions.apply(fault);
             process.tell(new Handicap(

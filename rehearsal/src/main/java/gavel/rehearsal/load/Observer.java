@@ -60,7 +60,8 @@ public final class Observer implements AutoCloseable {
                             .mapToObj(validator -> new Peer(validator, shard))
                             .filter(peer -> !seenReady.contains(peer))
                             .map(peer -> status(peer)
-                                    .thenAccept(status -> status.filter(Status::ready).ifPresent(_ -> seenReady.add(peer))))
+                                    .thenAccept(status ->
+                                            status.filter(Status::ready).ifPresent(_ -> seenReady.add(peer))))
                             .toArray(CompletableFuture[]::new))
                     .join();
             return seenReady.size() >= (shard + 1) * cluster.size();

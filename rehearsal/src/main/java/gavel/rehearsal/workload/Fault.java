@@ -18,11 +18,18 @@ import java.util.stream.Stream;
  *
  * @param validators counted from 1
  * @param afterLeader further validators, each as a number of places after the log's leader: 0 is the leader
+ * @param shards the only shards whose processes a kill reaches, or none for all
  */
-public record Fault(long atMs, Action action, List<Integer> validators, List<Integer> afterLeader, String value) {
+public record Fault(
+        long atMs,
+        Action action,
+        List<Integer> validators,
+        List<Integer> afterLeader,
+        String value,
+        List<Integer> shards) {
     public static final List<String> LIES = List.of("bad_shares", "equivocate", "omit", "late", "stall", "bad_blind");
 
-    private static final List<String> COLUMNS = List.of("at_ms", "action", "validators", "value");
+    private static final List<String> COLUMNS = List.of("at_ms", "action", "validators", "value", "shards");
     private static final Words<Action> ACTIONS = new Words<>(Action.class);
     private static final Pattern NAMED = Pattern.compile("(\\d{1,9})|leader(?:\\+(\\d{1,9}))?");
 
@@ -41,6 +48,15 @@ public record Fault(long atMs, Action action, List<Integer> validators, List<Int
         LIE
     }
 
+    /** A fault of every process of its validators. */
+    public Fault(long atMs, Action action, List<Integer> validators, List<Integer> afterLeader, String value) {
+        this(atMs, action, validators, afterLeader, value, List.of());
+    }
+
+    public boolean reaches(int shard) {
+        return shards.isEmpty() || shards.contains(shard);
+    }
+
     /** The value of a {@code slow} or {@code skew}. */
     public long number() {
         return Long.parseLong(value);
@@ -54,7 +70,8 @@ public record Fault(long atMs, Action action, List<Integer> validators, List<Int
                 action,
                 Stream.concat(validators.stream(), relative).distinct().toList(),
                 List.of(),
-                value);
+                value,
+                shards);
     }
 
     /** Reads a schedule. A missing file is an empty one. */
@@ -74,7 +91,15 @@ public record Fault(long atMs, Action action, List<Integer> validators, List<Int
 
     public static void write(Path file, List<Fault> faults) throws IOException {
         CsvWriter.write(
-                file, COLUMNS, faults, (fault, out) -> out.row(fault.atMs, fault.action, fault.names(), fault.value));
+                file,
+                COLUMNS,
+                faults,
+                (fault, out) -> out.row(
+                        fault.atMs,
+                        fault.action,
+                        fault.names(),
+                        fault.value,
+                        fault.shards.stream().map(String::valueOf).collect(Collectors.joining(" "))));
     }
 
     public String names() {
@@ -115,6 +140,22 @@ public record Fault(long atMs, Action action, List<Integer> validators, List<Int
         if (action == Action.SKEW) {
             Workload.millis(row, "value");
         }
-        return new Fault(Workload.millis(row, "at_ms"), action, validators, afterLeader, row.text("value"));
+        return new Fault(
+                Workload.millis(row, "at_ms"), action, validators, afterLeader, row.text("value"), shards(row, action));
+    }
+
+    private static List<Integer> shards(CsvReader.Row row, Action action) {
+        String numbers = row.text("shards").strip();
+        if (numbers.isEmpty()) {
+            return List.of();
+        }
+        if (action != Action.KILL) {
+            throw row.wrong("shards", "empty, except in a kill");
+        }
+        List<String> each = List.of(numbers.split(" +", -1));
+        if (!each.stream().allMatch(number -> number.matches("\\d{1,9}"))) {
+            throw row.wrong("shards", "numbers from 0, with spaces between");
+        }
+        return each.stream().map(Integer::valueOf).toList();
     }
 }
