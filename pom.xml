@@ -13,8 +13,8 @@
     <module>crypto</module>
     <module>protocol</module>
     <module>core</module>
-    <module>node</module>
     <module>client</module>
+    <module>node</module>
     <module>rehearsal</module>
     <module>cli</module>
   </modules>

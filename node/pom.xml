@@ -78,7 +78,6 @@
       <groupId>gavel</groupId>
       <artifactId>gavel-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>

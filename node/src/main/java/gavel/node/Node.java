@@ -5,7 +5,6 @@ import gavel.core.Peer;
 import gavel.core.Validator;
 import gavel.core.message.Message;
 import gavel.crypto.group.Group;
-import gavel.crypto.tdh2.KeyShare;
 import gavel.node.api.Api;
 import gavel.node.host.CoreThread;
 import gavel.node.host.ProcessHost;
@@ -15,8 +14,10 @@ import gavel.node.net.HttpsServer;
 import gavel.node.net.Network;
 import gavel.node.net.Site;
 import gavel.node.store.DataFolder;
+import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
 import gavel.node.store.StoreException;
+import gavel.node.warm.WarmUp;
 import gavel.node.watch.Health;
 import gavel.node.watch.Metrics;
 import gavel.node.watch.Monitor;
@@ -29,15 +30,14 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running validator process: the core, with real threads, a disk and sockets around it. */
 public final class Node implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-
+    private final Logger log;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final CoreThread core = new CoreThread(this::fail);
     /** What {@link #close} must close, last opened first. */
@@ -48,18 +48,17 @@ public final class Node implements AutoCloseable {
     private final Api api;
     private final Monitor monitor;
 
-    private Node(NodeConfig config, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound) throws IOException {
+    /** Takes over the database. */
+    private Node(Seat seat, Database database, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound)
+            throws IOException {
+        Cluster cluster = seat.cluster();
+        Site site = seat.site();
+        Peer self = site.self();
+        this.log = site.log(Node.class);
         this.inbound = inbound;
-        Group.warmUp();
-        Cluster cluster = ClusterFile.read(config.cluster());
-        KeyFolder keys = KeyFolder.open(config.keys());
-        KeyShare share = keys.share(cluster);
-        Peer self = config.peerIn(cluster, keys);
-        Site site = new Site(cluster.roster(), self, keys.tls(), cluster.id(), config.listen());
         try {
             Metrics metrics = new Metrics();
-            var store =
-                    new DiskStore(new DataFolder(config.data()).open(cluster, self), core, this::fail, metrics::synced);
+            var store = new DiskStore(database, core, this::fail, metrics::synced);
             closers.push(store::close);
             Workers workers = new Workers(Runtime.getRuntime().availableProcessors());
             closers.push(workers::close);
@@ -69,16 +68,16 @@ public final class Node implements AutoCloseable {
             closers.push(server::close);
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
-            this.validator = new Validator(cluster, self, keys.signingKey(), share, host);
+            this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.api = new Api(validator, core);
             closers.push(api::close);
             core.execute(validator::start);
-            this.monitor = new Monitor(validator, core, network);
+            this.monitor = new Monitor(validator, core, network, site.log(Monitor.class));
             metrics.watch(monitor);
             metrics.watch(network);
             metrics.watch(workers);
             metrics.watch(validator.self().closeTimes());
-            metrics.watch(store, config.data());
+            metrics.watch(store, database.folder());
             metrics.gauge("client_connections", "Open connections to the API", server::connections);
 
             network.listen();
@@ -94,7 +93,7 @@ public final class Node implements AutoCloseable {
             close();
             throw e;
         }
-        LOG.info(
+        log.info(
                 "gavel {} is validator {} of {} (cluster {}), with peers on port {} and clients on {}",
                 Release.VERSION,
                 self,
@@ -116,7 +115,13 @@ public final class Node implements AutoCloseable {
      */
     public static Node start(NodeConfig config, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound)
             throws IOException {
-        return new Node(config, wrap, inbound);
+        Group.warmUp();
+        Seat seat = Seat.read(config);
+        return new Node(
+                seat,
+                new DataFolder(config.data()).open(seat.cluster(), seat.site().self()),
+                wrap,
+                inbound);
     }
 
     /**
@@ -129,15 +134,28 @@ public final class Node implements AutoCloseable {
         if (keys.hadGenesis(cluster, config.shard())) {
             return false;
         }
-        CompletableFuture<Void> durable = new CompletableFuture<>();
-        var database = new DataFolder(config.data()).open(cluster, config.peerIn(cluster, keys));
-        try (var store = new DiskStore(database, Runnable::run, durable::completeExceptionally, _ -> {})) {
-            Validator.genesis(store);
-            store.afterSync(() -> durable.complete(null));
-            durable.join();
+        try (var database = new DataFolder(config.data()).open(cluster, config.peerIn(cluster, keys))) {
+            markNew(database);
         }
         keys.markGenesis(cluster, config.shard());
         return true;
+    }
+
+    /** Starts a process of a new cluster that keeps nothing. */
+    public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
+        Database database = Database.inMemory();
+        markNew(database);
+        return new Node(seat, database, wrap, (_, _) -> true);
+    }
+
+    /** Readies this JVM for a rush, in the background. Only a node that has its JVM to itself should. */
+    public void warmUp() {
+        warmUp((_, host) -> host);
+    }
+
+    /** The same for a node that was started with a wrapped host, whose like {@code wrap} must make. */
+    public synchronized void warmUp(BiFunction<Seat, Host, Host> wrap) {
+        closers.push(WarmUp.start(monitor, wrap)::close);
     }
 
     public Health health() {
@@ -170,6 +188,18 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    private static void markNew(Database database) {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        DiskStore store = new DiskStore(database, Runnable::run, durable::completeExceptionally, _ -> {});
+        try {
+            Validator.genesis(store);
+            store.afterSync(() -> durable.complete(null));
+            durable.join();
+        } finally {
+            store.stopWriting();
+        }
+    }
+
     private void deliver(Peer from, Message message) {
         if (inbound.test(from, message)) {
             validator.onMessage(from, message);
@@ -183,9 +213,9 @@ public final class Node implements AutoCloseable {
             return;
         }
         if (cause instanceof StoreException) {
-            LOG.error("stopped voting: {}", cause.getMessage());
+            log.error("stopped voting: {}", cause.getMessage());
         } else {
-            LOG.error("stopped voting, because of a bug", cause);
+            log.error("stopped voting, because of a bug", cause);
         }
         stopped.completeExceptionally(cause);
     }

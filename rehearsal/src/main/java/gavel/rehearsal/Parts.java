@@ -104,12 +104,13 @@ public final class Parts implements AutoCloseable {
         }
     }
 
-    /** Enrols and credits the accounts, once every process is ready. */
+    /** Enrols and credits the accounts, once every process is ready. Then waits until all have warmed up. */
     public void enrol() throws IOException, InterruptedException {
         Patience.await("the validators", observer::allReady);
         observer.enrol(plan.cluster().exchange(), plan.workload().accounts(), traders);
         progress.accept(
                 "Enrolled %,d accounts.".formatted(plan.workload().accounts().size()));
+        observer.awaitWarm();
     }
 
     /**

@@ -19,6 +19,7 @@ final class Run extends Action {
     protected Exit run() throws IOException {
         Node node = Node.start(config.read());
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        node.warmUp();
         node.awaitStop();
         return Exit.OK;
     }

@@ -22,12 +22,12 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** Makes self-signed certificates. Gavel reads only their keys; the names and dates are for browsers and Prometheus. */
-final class Certificates {
+public final class Certificates {
     private static final Duration LIFETIME = Duration.ofDays(20 * 365);
 
     private Certificates() {}
 
-    static TlsIdentity generate(List<String> hosts, SecureRandom random) {
+    public static TlsIdentity generate(List<String> hosts, SecureRandom random) {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"), random);

@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The bounded queue of frames for one peer, and the connections that carry them. Either end dials when it has something
@@ -19,7 +18,6 @@ import org.slf4j.LoggerFactory;
  * <p>Any thread may queue. All else runs on the network's thread.
  */
 final class Link {
-    private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     /** So that every link of a shard, all full of different frames, takes under a third of the heap. */
     private static final long MAX_QUEUED_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 8 << 20, 64 << 20);
 
@@ -27,6 +25,7 @@ final class Link {
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LAST_RETRY = Duration.ofMillis(500);
 
+    private final Logger log;
     private final Peer peer;
     private final boolean bulk;
     private final Sockets sockets;
@@ -47,6 +46,7 @@ final class Link {
     private boolean sentMalformed;
 
     Link(Peer peer, boolean bulk, Sockets sockets, Inbox inbox, Traffic traffic, Function<byte[], Runnable> decoder) {
+        this.log = sockets.site().log(Link.class);
         this.peer = peer;
         this.bulk = bulk;
         this.sockets = sockets;
@@ -139,7 +139,7 @@ final class Link {
         dialling &= !dialled;
         retry = FIRST_RETRY;
         if (problem != null && !bulk) {
-            LOG.info("validator {} is connected", peer);
+            log.info("validator {} is connected", peer);
         }
         problem = null;
         connection.write();
@@ -169,7 +169,7 @@ final class Link {
             if (!sentMalformed) {
                 sentMalformed = true;
                 String kind = e instanceof MalformedException ? "malformed" : "undecodable";
-                LOG.warn("validator {} sent a {} message; any more are only counted", peer, kind);
+                log.warn("validator {} sent a {} message; any more are only counted", peer, kind);
             }
         }
     }
@@ -192,7 +192,7 @@ final class Link {
 
     private void report(String why) {
         if (!bulk && !why.equals(problem) && !sockets.isClosed()) {
-            LOG.info("validator {} is out of reach: {}", peer, why);
+            log.info("validator {} is out of reach: {}", peer, why);
         }
         problem = why;
     }

@@ -6,14 +6,27 @@ import gavel.wire.Digest;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.Optional;
+import org.slf4j.ILoggerFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One process's place in a roster.
  *
  * @param purpose the cluster or ceremony that both ends of a connection must be in
  * @param listen the local address to listen on, if not the default
+ * @param logs where what happens here is told
  */
-public record Site(Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen) {
+public record Site(
+        Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen, ILoggerFactory logs) {
+    public Site(Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen) {
+        this(roster, self, tls, purpose, listen, LoggerFactory.getILoggerFactory());
+    }
+
+    public Logger log(Class<?> writer) {
+        return logs.getLogger(writer.getName());
+    }
+
     public Roster.Endpoint endpoint(Peer peer) {
         return roster.member(peer.validator()).endpoints().get(peer.shard());
     }

@@ -113,6 +113,10 @@ final class Sockets implements AutoCloseable {
         channels.add(bound.channel());
     }
 
+    Site site() {
+        return site;
+    }
+
     boolean isClosed() {
         return closed;
     }

@@ -13,9 +13,11 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
@@ -24,6 +26,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.RocksMemEnv;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
@@ -50,6 +53,7 @@ public final class Database implements AutoCloseable {
     }
 
     private final Path folder;
+    private final @Nullable Env memory;
     private final Options options;
     private final RocksDB rocks;
     /** Native code would crash the process if it were called after the close. */
@@ -59,15 +63,33 @@ public final class Database implements AutoCloseable {
 
     /** Opens the database in {@code folder}, or makes one. Only one process can have it open. */
     public Database(Path folder) {
+        this(folder, null);
+    }
+
+    private Database(Path folder, @Nullable Env memory) {
         this.folder = folder;
+        this.memory = memory;
         this.options = options();
         try {
-            DurableFiles.createFolder(folder);
+            if (memory == null) {
+                DurableFiles.createFolder(folder);
+            } else {
+                options.setEnv(memory);
+            }
             this.rocks = RocksDB.open(options, folder.toString());
         } catch (RocksDBException | IOException e) {
             options.close();
             throw failure("open", e);
         }
+    }
+
+    /** An empty database that touches no disk, and is gone once it is closed. */
+    public static Database inMemory() {
+        return new Database(Path.of("/memory"), new RocksMemEnv(Env.getDefault()));
+    }
+
+    public Path folder() {
+        return folder;
     }
 
     /** Opening looks at the tables, but would miss a lost blob file until someone asked for a batch in it. */
@@ -150,6 +172,9 @@ public final class Database implements AutoCloseable {
             closed = true;
             rocks.close();
             options.close();
+            if (memory != null) {
+                memory.close();
+            }
         } finally {
             lifetime.writeLock().unlock();
         }
@@ -164,7 +189,7 @@ public final class Database implements AutoCloseable {
             return use.run();
         } catch (RocksDBException e) {
             StoreException failure = failure(verb, e);
-            if (failure.damage()) {
+            if (failure.damage() && memory == null) {
                 DurableFiles.write(folder.resolve(DAMAGE_MARK), (e + "\n").getBytes(StandardCharsets.UTF_8));
             }
             throw failure;

@@ -84,13 +84,18 @@ public final class DiskStore implements Store, AutoCloseable {
     /** Drops what is still queued, as a crash would, and closes the database. */
     @Override
     public void close() {
+        stopWriting();
+        database.close();
+    }
+
+    /** The same, but leaves the database open. */
+    public void stopWriting() {
         stop();
         try {
             writer.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        database.close();
     }
 
     private synchronized void queue(Step step) {

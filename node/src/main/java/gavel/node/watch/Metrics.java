@@ -60,6 +60,7 @@ public final class Metrics {
                 "refilling",
                 "Whether it has yet to fetch all that it may once have held",
                 () -> monitor.health().refilling());
+        flag("warming", "Whether its practice auctions are under way", monitor::warming);
         flag("ready", "Whether /health/ready passes", () -> monitor.health().ready());
         gauge(
                 "validators_voting",

@@ -3,6 +3,7 @@ package gavel.node.watch;
 import gavel.core.CloseTimes;
 import gavel.core.Validator;
 import gavel.node.host.CoreThread;
+import gavel.node.host.ProcessHost;
 import gavel.node.net.Network;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
@@ -10,27 +11,29 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
 public final class Monitor {
-    private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration STUCK = Duration.ofSeconds(10);
     /** A busy network delays heartbeats too, so skew must last this many looks before it is an alarm. */
     private static final int SKEWED_LOOKS = 20;
 
+    private final Logger log;
     private final Validator validator;
     private final CoreThread core;
     private final Network<?> network;
     private volatile Health health;
     private volatile long lookedNs = System.nanoTime();
     private volatile long lateNs;
+    private volatile long nextCloseNs = Long.MAX_VALUE;
+    private volatile boolean warming;
     private int skewedLooks;
     private long loggedCloseNs;
 
     /** Call it before the core thread starts. */
-    public Monitor(Validator validator, CoreThread core, Network<?> network) {
+    public Monitor(Validator validator, CoreThread core, Network<?> network, Logger log) {
+        this.log = log;
         this.validator = validator;
         this.core = core;
         this.network = network;
@@ -42,6 +45,20 @@ public final class Monitor {
         return health;
     }
 
+    /** Whether an unsettled auction closes this soon, or has closed. */
+    public boolean closesWithin(Duration soon) {
+        return nextCloseNs < ProcessHost.systemWallNs() + soon.toNanos();
+    }
+
+    /** Whether a warm-up is under way, or waits only for the process to be ready. */
+    public boolean warming() {
+        return warming;
+    }
+
+    public void warming(boolean underWay) {
+        warming = underWay;
+    }
+
     /** How long the core thread's queue is, in time. */
     public long coreDelayNs() {
         return Math.max(lateNs, System.nanoTime() - lookedNs - PERIOD.toNanos());
@@ -51,6 +68,7 @@ public final class Monitor {
         router.get("/health").handler(request -> reply(request, true));
         router.get("/health/live").handler(request -> reply(request, live()));
         router.get("/health/ready").handler(request -> reply(request, live() && health.ready()));
+        router.get("/health/warm").handler(request -> reply(request, !warming));
     }
 
     private boolean live() {
@@ -71,17 +89,21 @@ public final class Monitor {
         lookedNs = nowNs;
         Health before = health;
         Health now = Health.of(validator, network);
+        nextCloseNs = validator.log().ledger().unsettled().stream()
+                .mapToLong(auction -> auction.listing().closeNs())
+                .min()
+                .orElse(Long.MAX_VALUE);
         health = now;
         if (now.active() && !before.active()) {
-            LOG.info("recovery has ended; voting from log height {}", now.logHeight());
+            log.info("recovery has ended; voting from log height {}", now.logHeight());
         }
         if (before.refilling() && !now.refilling()) {
-            LOG.info("the store holds all that this process may once have held");
+            log.info("the store holds all that this process may once have held");
         }
         if (before.active() && now.voting() < now.quorum() && before.voting() >= now.quorum()) {
-            LOG.warn("only {} validators are heard voting, and {} are needed", now.voting(), now.quorum());
+            log.warn("only {} validators are heard voting, and {} are needed", now.voting(), now.quorum());
         } else if (before.active() && now.voting() >= now.quorum() && before.voting() < now.quorum()) {
-            LOG.info("a quorum is heard voting");
+            log.info("a quorum is heard voting");
         }
         watchClock(now);
         validator.self().closeTimes().latest().ifPresent(this::logOnceSettled);
@@ -91,17 +113,17 @@ public final class Monitor {
     private void logOnceSettled(CloseTimes.Times times) {
         if (times.closeNs() != loggedCloseNs && times.steps().containsKey(CloseTimes.Step.SETTLEMENT)) {
             loggedCloseNs = times.closeNs();
-            LOG.info("auction {} is settled; ms after the close: {}", times.auction(), times);
+            log.info("auction {} is settled; ms after the close: {}", times.auction(), times);
         }
     }
 
     private void watchClock(Health now) {
         if (!now.skewed() && skewedLooks >= SKEWED_LOOKS) {
-            LOG.info("the clock agrees with the other validators' again");
+            log.info("the clock agrees with the other validators' again");
         }
         skewedLooks = now.skewed() ? skewedLooks + 1 : 0;
         if (skewedLooks == SKEWED_LOOKS) {
-            LOG.warn(
+            log.warn(
                     "the clock is {} ms {} the other validators'; check time synchronisation",
                     Math.abs(now.clockAheadMs()),
                     now.clockAheadMs() > 0 ? "ahead of" : "behind");

@@ -1,5 +1,6 @@
 package gavel.node.watch;
 
+import gavel.core.Peer;
 import gavel.node.host.ProcessHost;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
@@ -10,6 +11,7 @@ import gavel.protocol.file.PinnedTrust;
 import gavel.wire.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
@@ -52,9 +54,7 @@ public sealed interface Probe {
         Roster.Endpoint endpoint = member.endpoints().get(shard);
         String address = endpoint.host() + ":" + endpoint.apiPort();
         try {
-            SSLContext tls = SSLContext.getInstance("TLSv1.3");
-            tls.init(null, new TrustManager[] {PinnedTrust.of(member)}, null);
-            SSLSocketFactory sockets = tls.getSocketFactory();
+            SSLSocketFactory sockets = sockets(member);
             Health health = get(sockets, endpoint, "/health", Health.class);
             if (!health.cluster().equals(cluster.id()) || health.shard() != shard) {
                 return new Silent(validator, address + " is in another cluster or shard");
@@ -79,7 +79,35 @@ public sealed interface Probe {
         }
     }
 
+    /** Whether the process says that its warm-up is under way. A silent one does not. */
+    static boolean isWarming(Cluster cluster, Peer peer) {
+        Roster.Member member = cluster.roster().member(peer.validator());
+        try {
+            var connection = request(sockets(member), member.endpoints().get(peer.shard()), "/health/warm");
+            try {
+                return connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE;
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException | GeneralSecurityException | URISyntaxException _) {
+            return false;
+        }
+    }
+
+    private static SSLSocketFactory sockets(Roster.Member member) throws GeneralSecurityException {
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(member)}, null);
+        return tls.getSocketFactory();
+    }
+
     private static <T> T get(SSLSocketFactory sockets, Roster.Endpoint endpoint, String path, Class<T> type)
+            throws IOException, URISyntaxException {
+        try (InputStream body = request(sockets, endpoint, path).getInputStream()) {
+            return Json.decode(type, body.readNBytes(MAX_REPLY_BYTES));
+        }
+    }
+
+    private static HttpsURLConnection request(SSLSocketFactory sockets, Roster.Endpoint endpoint, String path)
             throws IOException, URISyntaxException {
         var connection =
                 (HttpsURLConnection) new URI("https", null, endpoint.host(), endpoint.apiPort(), path, null, null)
@@ -90,8 +118,6 @@ public sealed interface Probe {
         connection.setInstanceFollowRedirects(false);
         connection.setConnectTimeout((int) TIMEOUT.toMillis());
         connection.setReadTimeout((int) TIMEOUT.toMillis());
-        try (InputStream body = connection.getInputStream()) {
-            return Json.decode(type, body.readNBytes(MAX_REPLY_BYTES));
-        }
+        return connection;
     }
 }

@@ -6,6 +6,7 @@ import gavel.core.message.Message;
 import gavel.node.Jvm;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
+import gavel.node.Seat;
 import gavel.node.keys.KeyCeremony;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.ClusterFile;
@@ -67,7 +68,9 @@ public final class RehearsedValidator {
         setUp(config, roster);
         if (mode != Mode.CEREMONY) {
             Peer self = new Peer(validator, config.shard());
-            Node.start(config, host -> wrap(host, self, config), this::hears).awaitStop();
+            Node node = Node.start(config, host -> wrap(host, self, config), this::hears);
+            node.warmUp(RehearsedValidator::faultless);
+            node.awaitStop();
         }
     }
 
@@ -92,6 +95,11 @@ public final class RehearsedValidator {
         liar = wrapped;
         adopt(handicap);
         return wrapped;
+    }
+
+    private static Host faultless(Seat seat, Host real) {
+        return new Liar(
+                seat.cluster(), seat.site().self(), seat.identity(), new HandicappedHost(real, () -> Handicap.NONE));
     }
 
     private boolean hears(Peer from, Message message) {

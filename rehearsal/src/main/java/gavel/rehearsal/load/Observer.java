@@ -5,6 +5,7 @@ import gavel.client.ClusterException;
 import gavel.client.Network;
 import gavel.core.Peer;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -21,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -28,6 +31,8 @@ import java.util.stream.IntStream;
 public final class Observer implements AutoCloseable {
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(5);
     private static final Duration ORDER_WITHIN = Duration.ofMinutes(2);
+    private static final Duration WARM_WITHIN = Duration.ofSeconds(75);
+    private static final Duration WARM_POLL = Duration.ofMillis(500);
     private static final int ACCOUNTS_PER_ORDER = 10_000;
 
     private final Network network;
@@ -66,6 +71,26 @@ public final class Observer implements AutoCloseable {
                     .join();
             return seenReady.size() >= (shard + 1) * cluster.size();
         });
+    }
+
+    /** Waits for the processes' warm-ups, as a real day's morning would. The listing ends any that are too slow. */
+    public void awaitWarm() {
+        Cluster cluster = client.cluster();
+        long deadlineNs = System.nanoTime() + WARM_WITHIN.toNanos();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int shard = 0; shard < cluster.shards(); shard++) {
+                int asked = shard;
+                var _ = threads.submit(() -> {
+                    for (int validator = 1; validator <= cluster.size(); validator++) {
+                        while (System.nanoTime() - deadlineNs < 0
+                                && Probe.isWarming(cluster, new Peer(validator, asked))) {
+                            Thread.sleep(WARM_POLL);
+                        }
+                    }
+                    return true;
+                });
+            }
+        }
     }
 
     /** The log's leader, by the word of most of some validators. It does not wait for the rest. */

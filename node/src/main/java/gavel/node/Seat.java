@@ -1,0 +1,19 @@
+package gavel.node;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.tdh2.KeyShare;
+import gavel.node.keys.KeyFolder;
+import gavel.node.net.Site;
+import gavel.protocol.Cluster;
+import gavel.protocol.file.ClusterFile;
+
+/** One process's place in a cluster, with the keys to it. */
+public record Seat(Cluster cluster, Site site, SigningKey identity, KeyShare share) {
+    static Seat read(NodeConfig config) {
+        Cluster cluster = ClusterFile.read(config.cluster());
+        KeyFolder keys = KeyFolder.open(config.keys());
+        KeyShare share = keys.share(cluster);
+        Site site = new Site(cluster.roster(), config.peerIn(cluster, keys), keys.tls(), cluster.id(), config.listen());
+        return new Seat(cluster, site, keys.signingKey(), share);
+    }
+}

@@ -1,0 +1,37 @@
+package gavel.node.warm;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Grows the heap to what a large day needs, and keeps it so. A heap that grows in the rush collects more often, and
+ * takes its page faults inside the pauses. Flags could do this only at the start, which would delay a restart, and only
+ * to a size that is wrong on either a small machine or a large one.
+ */
+final class HeapReserve {
+    private static final long MOST_BYTES = 1_600L << 20;
+
+    /** With its header, an array of this size fills whole regions of the collector. */
+    private static final int PIECE_BYTES = (32 << 20) - 64;
+
+    private HeapReserve() {}
+
+    /** {@code between} runs after each piece, and may throw to stop. */
+    static void take(Runnable between) {
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");
+        Runtime jvm = Runtime.getRuntime();
+        long wantedBytes = Math.min(MOST_BYTES, jvm.maxMemory() / 4 * 3);
+        List<byte[]> pieces = new ArrayList<>();
+        try {
+            while (jvm.totalMemory() - jvm.freeMemory() + PIECE_BYTES < wantedBytes) {
+                pieces.add(new byte[PIECE_BYTES]);
+                between.run();
+            }
+        } finally {
+            Reference.reachabilityFence(pieces);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package gavel.node.warm;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.dkg.Outcome.Done;
+import gavel.crypto.sign.SigningKey;
+import gavel.node.Node;
+import gavel.node.Seat;
+import gavel.node.keys.Certificates;
+import gavel.node.net.Site;
+import gavel.node.net.TlsIdentity;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.slf4j.helpers.NOPLoggerFactory;
+
+/**
+ * Four real validators inside this JVM, with keys that are made for the occasion and stores in memory. They listen on
+ * the loopback alone, log nothing, and know nothing of the real cluster.
+ */
+final class PracticeCluster implements AutoCloseable {
+    private static final int VALIDATORS = 4;
+    private static final int QUORUM = 3;
+    private static final String LOOPBACK = "127.0.0.1";
+
+    private final SecureRandom random = new SecureRandom();
+    private final SigningKey exchange = SigningKey.generate(random);
+    private final List<Node> nodes = new ArrayList<>();
+    private final Cluster cluster;
+
+    PracticeCluster(BiFunction<Seat, Host, Host> wrap) throws IOException {
+        List<SigningKey> identities = Stream.generate(() -> SigningKey.generate(random))
+                .limit(VALIDATORS)
+                .toList();
+        List<TlsIdentity> tls = Stream.generate(() -> Certificates.generate(List.of(LOOPBACK), random))
+                .limit(VALIDATORS)
+                .toList();
+        List<ServerSocket> ports = new ArrayList<>();
+        try {
+            List<Roster.Member> members = new ArrayList<>();
+            for (int i = 0; i < VALIDATORS; i++) {
+                var endpoint = new Roster.Endpoint(LOOPBACK, hold(ports), hold(ports));
+                members.add(new Roster.Member(
+                        "practice-" + i,
+                        identities.get(i).verifyingKey(),
+                        tls.get(i).pin(),
+                        List.of(endpoint)));
+            }
+            Roster roster = new Roster("practice", 1, QUORUM, 1, exchange.verifyingKey(), members);
+            List<Done> keys = Ceremony.runInMemory(roster.id(), QUORUM, identities, random);
+            cluster = new Cluster(roster, keys.getFirst().key());
+            for (int i = 0; i < VALIDATORS; i++) {
+                Site site = new Site(
+                        roster, new Peer(i + 1, 0), tls.get(i), cluster.id(), Optional.empty(), new NOPLoggerFactory());
+                Seat seat =
+                        new Seat(cluster, site, identities.get(i), keys.get(i).share());
+                ports.removeFirst().close();
+                ports.removeFirst().close();
+                nodes.add(Node.inMemory(seat, host -> wrap.apply(seat, host)));
+            }
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        } finally {
+            for (ServerSocket port : ports) {
+                port.close();
+            }
+        }
+    }
+
+    Cluster cluster() {
+        return cluster;
+    }
+
+    SigningKey exchange() {
+        return exchange;
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(Node::close);
+    }
+
+    /** Finds a free port, and keeps it from others until its validator starts. */
+    private static int hold(List<ServerSocket> ports) throws IOException {
+        ports.add(new ServerSocket(0, 1, InetAddress.ofLiteral(LOOPBACK)));
+        return ports.getLast().getLocalPort();
+    }
+}

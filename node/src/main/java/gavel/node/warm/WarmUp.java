@@ -1,0 +1,132 @@
+package gavel.node.warm;
+
+import gavel.core.Host;
+import gavel.crypto.group.Group;
+import gavel.node.Seat;
+import gavel.node.watch.Monitor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds practice auctions once after a start, because a quiet morning runs too little of the code for the JVM to
+ * compile it. It waits until the real validator is ready, and gives way to any real auction that is near its close.
+ * The JVM flag -Dgavel.cold=true leaves it out.
+ */
+public final class WarmUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+    /** A smaller heap has no room for the practice, nor for a day that would repay it. */
+    private static final long LEAST_HEAP_BYTES = 400 << 20;
+
+    private static final Duration NEAR = Duration.ofMinutes(5);
+    /** Long enough for the real auction to settle and be read. */
+    private static final Duration PUT_OFF = Duration.ofMinutes(15);
+
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration VECTORS_WITHIN = Duration.ofSeconds(8);
+
+    /** The optimising compiler takes a method after 5,000 to 15,000 calls, and most run once for each request. */
+    private static final int ENOUGH_BIDS = 20_000;
+
+    private static final int MOST_AUCTIONS = 8;
+
+    private final Monitor monitor;
+    private final BiFunction<Seat, Host, Host> wrap;
+    private final Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(this::run);
+
+    private WarmUp(Monitor monitor, BiFunction<Seat, Host, Host> wrap) {
+        this.monitor = monitor;
+        this.wrap = wrap;
+    }
+
+    /** {@code wrap} gives each practice validator the kind of host that the real one has, for which to compile. */
+    public static WarmUp start(Monitor monitor, BiFunction<Seat, Host, Host> wrap) {
+        WarmUp warmUp = new WarmUp(monitor, wrap);
+        if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean("gavel.cold")) {
+            monitor.warming(true);
+            warmUp.thread.start();
+        }
+        return warmUp;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void run() {
+        try {
+            while (!attempt()) {
+                LOG.info("the warm-up is put off, because an auction is near its close");
+                Thread.sleep(PUT_OFF);
+            }
+        } catch (InterruptedException _) {
+            // The process is stopping.
+        } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
+            LOG.warn("the warm-up failed, so the first rush will be slower", e);
+        }
+    }
+
+    /** Returns false if it gave way. */
+    private boolean attempt() throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        monitor.warming(true);
+        try {
+            awaitReady();
+            long startNs = System.nanoTime();
+            HeapReserve.take(this::giveWay);
+            awaitVectors();
+            int bids = practise();
+            // What the practice left in the old generation would otherwise be collected during a real auction.
+            giveWay();
+            System.gc();
+            LOG.info(
+                    "warmed up with {} practice bids in {} s",
+                    bids,
+                    Duration.ofNanos(System.nanoTime() - startNs).toSeconds());
+            return true;
+        } catch (CancellationException _) {
+            return false;
+        } finally {
+            monitor.warming(false);
+        }
+    }
+
+    private int practise() throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        int bids = 0;
+        try (PracticeCluster cluster = new PracticeCluster(wrap);
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {
+            market.enrol();
+            for (int auction = 1; auction <= MOST_AUCTIONS && bids < ENOUGH_BIDS; auction++) {
+                bids += market.hold("practice-" + auction);
+            }
+        }
+        return bids;
+    }
+
+    private void awaitReady() throws InterruptedException {
+        while (!monitor.health().ready()) {
+            giveWay();
+            Thread.sleep(POLL);
+        }
+    }
+
+    /** Practice before that would compile the arithmetic for longs. Some machines never get vectors. */
+    private void awaitVectors() throws InterruptedException {
+        for (long polls = VECTORS_WITHIN.dividedBy(POLL); polls > 0 && !Group.usesVectors(); polls--) {
+            giveWay();
+            Thread.sleep(POLL);
+        }
+    }
+
+    private void giveWay() {
+        if (monitor.closesWithin(NEAR)) {
+            throw new CancellationException();
+        }
+    }
+}
