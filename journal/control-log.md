@@ -75,6 +75,28 @@ into each new data folder: up to 1,000 manual steps, and a second kind of genesi
 audits to know about. As orders, the pages use all of that unchanged. The exchange carries them, and it could invent a
 predecessor, but it can already credit whatever it likes.
 
+## The leader at the close
+
+Noticing a death by silence takes 800 ms, and heartbeats do not show a leader that is deaf or has a long queue. That one
+cost 1.5 s after the close, and as much again for each successor like it. A shorter silence for all would have needed more
+heartbeats from idle validators, and would not have helped with the second kind.
+
+So for 5 s before a close each validator sends the leader ten probes a second, and probes the others only while the leader
+is late. The same test network:
+
+| case | the next block, before | now |
+| --- | --- | --- |
+| the leader and six successors killed 500 ms before the close | 200 ms | 4 message delays |
+| a leader that has heard nothing for 1 s, and still sends heartbeats | 2,198 ms | 4 message delays |
+
+The first version wished for the next validator that answered promptly. With every echo lost, that is the wisher itself,
+and wishes for different views count together: the test saw 224 view changes in 4 s. A leader now counts as late only while a
+quorum is prompt, so a shard that is slow all over keeps its leader. That version also took 98 ms in the first case, because the
+new leader waited out its 200 ms for the locks of dead peers. It no longer waits for the late.
+
+One timer was on the calm path. A validator that had the hold's certificate before it had applied the cut offered it again
+only with its own next vote. It now offers it when the ledger moves.
+
 ## Checking the tests
 
 The tests passed on their first run, which proves little, so four rules were removed one at a time: the lock, the sync

@@ -119,7 +119,8 @@ Three changes that touch tests were also read, to see whether they had lost stri
   client uses the validators' `held`. It still checks `held` itself.
 - **Stalled tips (123618f) are sound.** A slot counts once, a tip gives no receipt, and the cut and the ledger do not read
   this view. The test would fail without the sweep, or if a deposit counted twice. It does not cover a withdrawal in a
-  stalled tip, which frees its deposit in the view although the cut could still leave it out.
+  stalled tip, which frees its deposit in the view although the cut could still leave it out. That was a
+  real fault, since mended ([the simulator's journal](simulator.md#two-more-found-by-reasoning)).
 
 ## Not checked
 

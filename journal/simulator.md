@@ -84,15 +84,26 @@ inputs, 45.3 million in all. They found nothing. That is a quarter of a core-hou
 It was first noted by reasoning and left open, in the belief that it needed votes held back on purpose. The second sweep
 of 100,000 days met it once with no liar at all (seed 376443 at 754bb00). Two validators voted for a block and had their
 disks replaced. A third, which had missed their new boots, voted two seconds later, made the lock, passed it on and lost
-its disk too. The log then stood for good. Peers now hand a returning process the bodies proposed for the next block,
-as they do for lanes, and it stores them before it votes.
+its disk too. The log then stood for good.
 
-## Still open
+The first fix (9b97379) copied what the lanes do: peers handed a returning process every body proposed for the next block,
+up to 16 and 24 MB. A review found that one liar defeats it. Any old order is a valid body, the oldest bodies were handed
+on first, and so 16 replayed orders from validator 1 would fill a returning process's list and crowd out the real one. It also
+encoded, hashed and verified all of them on the core thread, and sent them on the connection that carries votes.
 
-Both by reasoning, not seen in any seed:
+A larger limit would only move the hole. A lane needs every batch that could be certified, since its certificate is final.
+A lock is not final, and nothing is lost if it is passed over, as long as nobody has sent a commit vote on it. So a lock
+now binds only a process that has its body, and a returning process takes one lock, with that body, hashed by a worker.
+There is no list and no limit. Locks that wait for a body are kept for each sender, or a liar's later one would hide the
+one that binds a validator whom the quorum needs.
 
-- A peer hands on at most 16 bodies and 24 MB for one height. Past that, the same stall is possible.
-- Votes in flight in a lane past its owner's limit of 32 are not inherited.
+## Two more, found by reasoning
+
+- **A vote in flight past its owner's limit of 32 lanes** was not inherited, and the process still counted as refilled.
+  Inheriting it regardless would let a liar fill every returning process's memory. The process now refuses it as before,
+  cannot vote in that place either, and reports that it is refilling until it has the cut's batches.
+- **A withdrawal in a stalled tip** freed its deposit in `held`, although the cut could leave it out. Such a batch now
+  holds deposits and frees none. The new test read 0 where 7 was due before the fix.
 
 ## The sweeps
 

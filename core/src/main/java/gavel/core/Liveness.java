@@ -80,4 +80,11 @@ public final class Liveness {
         }
         return turn;
     }
+
+    /** Another validator, drawn from the living if there are any. Turns could fall in step with others' and skip one. */
+    public int anyOther() {
+        List<Integer> others =
+                living().stream().filter(validator -> validator != self).toList();
+        return others.isEmpty() ? nextOther() : others.get(host.random().nextInt(others.size()));
+    }
 }

@@ -194,7 +194,6 @@ public final class Validator {
         }
         refilled |= self.active()
                 && !recovery.refilling()
-                && log.isRefilled()
                 && log.holdsHistory()
                 && refill.isIdle()
                 && runs.values().stream().allMatch(AuctionRun::isRefilled);
@@ -230,8 +229,7 @@ public final class Validator {
 
     private Memory memoryFor(int validator) {
         return new Memory(
-                log.state(),
-                log.candidates(),
+                log.memory(),
                 runs.values().stream()
                         .filter(run -> !run.isSettled())
                         .map(run -> run.memoryFor(validator))
@@ -239,13 +237,13 @@ public final class Validator {
     }
 
     private void onHeard(Map<Integer, Memory> memories) {
-        log.adopt(memories.values().stream().map(Memory::log).toList());
-        inheritance = memories;
-        followLedger();
+        log.adopt(memories.values().stream().map(Memory::log).toList(), () -> {
+            inheritance = memories;
+            followLedger();
+        });
     }
 
     private void inherit(Map<Integer, Memory> memories) {
-        memories.values().forEach(memory -> log.inherit(memory.candidates()));
         runs.forEach((auction, run) -> {
             Map<Integer, Memory.OfAuction> ofAuction = new TreeMap<>();
             memories.forEach((peer, memory) -> memory.auctions().stream()

@@ -3,8 +3,8 @@ package gavel.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.log.ControlLog;
+import gavel.core.log.LogMemory;
 import gavel.core.message.LogMessage;
-import gavel.protocol.log.LogState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ public final class LogNet {
                     shard.stream()
                             .filter(other -> !other.equals(node))
                             .limit(keys.cluster().quorum() - 1)
-                            .map(other -> other.log().state())
+                            .map(other -> other.log().memory())
                             .toList());
         }
     }
@@ -113,10 +113,12 @@ public final class LogNet {
         return node;
     }
 
-    private static void activate(Node node, List<LogState> states) {
-        node.log().adopt(states);
-        node.self().activate();
-        node.log().start();
+    private static void activate(Node node, List<LogMemory> memories) {
+        node.log().adopt(memories, () -> {
+            node.self().activate();
+            node.log().start();
+        });
+        node.host().runMs(0);
     }
 
     private void step() {

@@ -80,6 +80,13 @@ final class Book {
 
     /** Counts a well-signed entry unless its slot has been, and returns the slot's number. */
     int count(Digest slot, int account, Entries entries, int index) {
+        int number = hold(slot, account, entries, index);
+        entries.replaces(index).ifPresent(old -> free(account, old));
+        return number;
+    }
+
+    /** The same, but the deposit that the entry withdraws or replaces stays held. */
+    int hold(Digest slot, int account, Entries entries, int index) {
         int known = slots.size();
         int number = slots.add(slot);
         if (number < known) {
@@ -96,7 +103,6 @@ final class Book {
             slots.set(number, DEPOSIT, deposit);
             heldCents[account] += deposit;
         }
-        entries.replaces(index).ifPresent(old -> free(account, old));
         return number;
     }
 

@@ -208,8 +208,9 @@ public final class Lanes {
      * promise a batch that nobody has and so keep this false until the cut: no progress may depend on it.
      */
     public boolean holdsVotesInFlight() {
-        return owedInFlight.entrySet().stream()
-                .allMatch(debt -> replica.lane(debt.getKey()).holdsAllThatMayCount(debt.getValue()));
+        return !replica.mayLackOverflow()
+                && owedInFlight.entrySet().stream()
+                        .allMatch(debt -> replica.lane(debt.getKey()).holdsAllThatMayCount(debt.getValue()));
     }
 
     /** Called about ten times a second once recovery has ended. */
@@ -268,12 +269,12 @@ public final class Lanes {
         forEachBid(checked, (i, account) -> book.file(checked.slot(i), account, batch.header(), batch.entries(), i));
     }
 
-    /** Holds the deposits of a batch that is not firm, and so can give no receipt from here. */
+    /** Holds the deposits of a batch that is not firm, and so can give no receipt from here. It frees none, since the cut may leave its withdrawals out. */
     private void count(CheckedBatch checked) {
         forEachBid(
                 checked,
                 (i, account) ->
-                        book.count(checked.slot(i), account, checked.batch().entries(), i));
+                        book.hold(checked.slot(i), account, checked.batch().entries(), i));
     }
 
     private void forEachBid(CheckedBatch checked, BidAction action) {

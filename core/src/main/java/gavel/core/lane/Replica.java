@@ -25,6 +25,7 @@ final class Replica {
     private final TreeMap<LaneId, Lane> lanes = new TreeMap<>();
     private @Nullable Cut cut;
     private long latestStampNs;
+    private boolean promisesOverflowed;
 
     Replica(Self self, Digest auction) {
         this.self = self;
@@ -151,10 +152,24 @@ final class Replica {
         news.forEach(promise -> verdicts.add(promise.check(checks)));
         for (int i = 0; i < news.size(); i++) {
             LaneId id = news.get(i).header().lane();
-            if (verdicts.get(i).getAsBoolean() && hasRoom(id, 0) && lane(id).promise(news.get(i))) {
+            if (!verdicts.get(i).getAsBoolean()) {
+                continue;
+            }
+            if (!hasRoom(id, 0)) {
+                promisesOverflowed = true;
+            } else if (lane(id).promise(news.get(i))) {
                 disk.put(news.get(i));
             }
         }
+    }
+
+    /**
+     * Whether a batch that the cut could name may be missing because its owner was past its limits when the promise was
+     * inherited. Only the cut can settle that.
+     */
+    boolean mayLackOverflow() {
+        return promisesOverflowed
+                && (cut == null || lanes.values().stream().anyMatch(lane -> lane.held() < lane.goal()));
     }
 
     /** Stores a batch that has been verified. */

@@ -18,8 +18,10 @@ import gavel.wire.Digest;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A process votes PREPARE once in a round, for its leader's block, unless it is locked on another.
- *   <li>A quorum of those is a lock. A process that holds one from its present view votes COMMIT.
+ *   <li>A quorum of those is a lock. A process that holds one from its present view, and its body, votes COMMIT.
  *   <li>A quorum of those commits the block.
  * </ol>
  *
@@ -64,6 +66,8 @@ final class Agreement {
     private final Views views;
     private final Consumer<Block> apply;
     private final Candidates candidates;
+    private final Locks locks;
+    private final Vigil vigil;
     private final Ballots ballots;
     private final Timing.Pace resend;
 
@@ -78,10 +82,12 @@ final class Agreement {
         this.proofs = proofs;
         this.links = links;
         this.pool = pool;
-        this.views = new Views(self, proofs, links, pool);
+        this.vigil = new Vigil(self, chain.ledger());
+        this.views = new Views(self, proofs, links, pool, vigil);
         this.apply = apply;
         this.round = new Round(proofs.view(), chain.height() + 1);
-        this.candidates = new Candidates(self, round.height);
+        this.candidates = new Candidates(self);
+        this.locks = new Locks(self, proofs, candidates);
         this.ballots = new Ballots(self.cluster());
         this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
     }
@@ -91,7 +97,7 @@ final class Agreement {
                 || proposal.header().height() < round.height) {
             return;
         }
-        proposal.lock().ifPresent(proofs::check);
+        proposal.lock().ifPresent(lock -> locks.onShown(sender, lock));
         proposals.merge(sender, proposal, (held, fresh) -> supersedes(fresh, held) ? fresh : held);
     }
 
@@ -101,15 +107,19 @@ final class Agreement {
             ballots.add(sender, voted.phase().statement(voted.view(), header), voted.vote())
                     .ifPresent(certificate -> {
                         switch (voted.phase()) {
-                            case PREPARE -> proofs.learn(new Lock(voted.view(), header, certificate));
+                            case PREPARE -> locks.onMade(new Lock(voted.view(), header, certificate));
                             case COMMIT -> proofs.learn(new Commit(voted.view(), header, certificate));
                         }
                     });
         }
     }
 
-    Candidates candidates() {
-        return candidates;
+    Locks locks() {
+        return locks;
+    }
+
+    void onEcho(int sender, long sentNs) {
+        vigil.onEcho(sender, sentNs);
     }
 
     void onWish(int sender, ViewProof.Wish wish) {
@@ -120,20 +130,20 @@ final class Agreement {
         candidates.get(digest).ifPresent(body -> self.send(from, new LogMessage.FetchedBody(body)));
     }
 
-    boolean lacksLockedBody() {
-        return proofs.lock()
-                .filter(lock -> candidates.get(lock.header().commands()).isEmpty())
-                .isPresent();
-    }
-
     void onBody(Peer from, Body body) {
-        missingBody().ifPresent(header -> candidates.check(from, header, body, this::advance));
+        Set<Digest> wanted = missingBodies().map(BlockHeader::commands).collect(Collectors.toUnmodifiableSet());
+        if (!wanted.isEmpty()) {
+            candidates.check(from, wanted, body, this::advance);
+        }
     }
 
     /** Call it whenever the chain has moved, by whatever means. */
     void onBlock() {
         views.onBlock();
-        candidates.moveTo(chain.height() + 1);
+        // A lock outlasts a block if it was inherited from further on, or the chain jumped to a snapshot.
+        if (proofs.lock().isEmpty()) {
+            candidates.clear();
+        }
         proposals.values().removeIf(proposal -> proposal.header().height() <= chain.height());
         enter(new Round(round.view, chain.height() + 1));
     }
@@ -144,11 +154,12 @@ final class Agreement {
                 .ifPresent(body -> apply.accept(new Block(commit.orElseThrow(), body)));
         if (round.view != proofs.view()) {
             enter(new Round(proofs.view(), round.height));
-            views.onEntered();
+            views.onEntered(this::advance);
             links.announce();
             pool.onNewView();
         }
         readProposal();
+        locks.bind(round.height);
         if (mayVote()) {
             lead();
             prepare();
@@ -164,9 +175,7 @@ final class Agreement {
         if (!resend.due()) {
             return;
         }
-        missingBody()
-                .ifPresent(header -> self.send(
-                        self.liveness().nextOther(), new LogMessage.FetchBody(header.height(), header.commands())));
+        missingBodies().forEach(header -> self.send(self.liveness().anyOther(), LogMessage.FetchBody.of(header)));
         if (mayVote()) {
             if (round.leading && round.proposed != null) {
                 self.broadcast(new Propose(round.view, round.proposed, proofs.lock(), Optional.empty()));
@@ -188,7 +197,9 @@ final class Agreement {
     }
 
     private void lead() {
-        if (round.leading || views.leader() != self.validator() || !views.locksAreIn()) {
+        if (round.leading
+                || views.leader() != self.validator()
+                || !views.locksAreIn(locks.unbound().findAny().isEmpty())) {
             return;
         }
         if (proofs.lock().isPresent()) {
@@ -199,11 +210,11 @@ final class Agreement {
         Round asked = round;
         pool.body().ifPresent(body -> {
             asked.leading = true;
-            self.host().work(Host.Priority.URGENT, body::digest, digest -> {
+            self.host().work(Host.Priority.URGENT, () -> new Candidates.Encoded(body), encoded -> {
                 asked.leading = false;
                 if (asked.equals(round) && mayVote() && proofs.lock().isEmpty()) {
-                    candidates.add(digest, body);
-                    propose(chain.next(body, digest).orElseThrow(), body);
+                    candidates.add(encoded);
+                    propose(chain.next(body, encoded.digest()).orElseThrow(), body);
                 }
                 advance();
             });
@@ -234,7 +245,11 @@ final class Agreement {
         if (proposal.body().isEmpty()
                 || !header.equals(round.proposed)
                 || candidates.get(header.commands()).isPresent()
-                || candidates.check(new Peer(leader, 0), header, proposal.body().get(), this::advance)) {
+                || candidates.check(
+                        new Peer(leader, 0),
+                        Set.of(header.commands()),
+                        proposal.body().get(),
+                        this::advance)) {
             proposals.remove(leader);
         }
     }
@@ -267,15 +282,16 @@ final class Agreement {
         self.store().afterSync(() -> self.broadcast(voted));
     }
 
-    /** The header that matters most at this height, if its body is not here. */
-    private Optional<BlockHeader> missingBody() {
+    /** The headers that matter at this height and whose bodies are not here. */
+    private Stream<BlockHeader> missingBodies() {
         return Stream.of(
-                        proofs.state().commit().map(Commit::header),
-                        proofs.lock().map(Lock::header),
-                        Optional.ofNullable(round.proposed))
-                .flatMap(Optional::stream)
+                        proofs.state().commit().map(Commit::header).stream(),
+                        proofs.lock().map(Lock::header).stream(),
+                        locks.unbound(),
+                        Stream.ofNullable(round.proposed))
+                .flatMap(headers -> headers)
                 .filter(header -> header.height() == round.height)
-                .findFirst()
+                .distinct()
                 .filter(header -> candidates.get(header.commands()).isEmpty());
     }
 

@@ -61,7 +61,7 @@ public final class ControlLog {
         this.agreement = self.shard() == 0
                 ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, this::apply))
                 : Optional.empty();
-        adopt(List.of());
+        adopt(List.of(), () -> {});
         self.repeat(Timing.TICK, this::tick);
     }
 
@@ -106,32 +106,22 @@ public final class ControlLog {
         orders.order(order, reply);
     }
 
-    /** What a returning peer must learn. Ask only once that peer's new boot is registered here. */
     public LogState state() {
         return proofs.state();
     }
 
-    /** Takes the highest true claims of the peers that have registered this boot. */
-    public void adopt(List<LogState> states) {
-        states.forEach(proofs::check);
+    /** What a returning peer must learn. Ask only once that peer's new boot is registered here. */
+    public LogMemory memory() {
+        return agreement.map(it -> it.locks().memory()).orElseGet(() -> new LogMemory(state(), Optional.empty()));
+    }
+
+    /** Takes the highest true claims of the peers that have registered this boot, and then runs {@code then}. */
+    public void adopt(List<LogMemory> memories, Runnable then) {
+        memories.forEach(memory -> proofs.check(memory.state()));
         adoptedHeight = proofs.height();
         adoptedView = proofs.view();
         advanceSoon();
-    }
-
-    /** The bodies proposed for the next block. A returning peer's lost vote may yet lock the log on one of them. */
-    public List<Body> candidates() {
-        return agreement.map(it -> it.candidates().handOn()).orElse(List.of());
-    }
-
-    /** Stores a peer's {@link #candidates}, once this process has caught up. */
-    public void inherit(List<Body> candidates) {
-        agreement.ifPresent(it -> it.candidates().inherit(candidates));
-    }
-
-    /** Whether it holds the body of the block that it is locked on. If no disk does, the log can never go on. */
-    public boolean isRefilled() {
-        return agreement.filter(Agreement::lacksLockedBody).isEmpty();
+        agreement.ifPresentOrElse(it -> it.locks().inherit(memories, then), then);
     }
 
     /** Whether it has applied every block up to the highest commit adopted. */
@@ -164,11 +154,13 @@ public final class ControlLog {
             }
             case LogMessage.Status status -> {
                 links.onStatus(from, status);
-                agreement.ifPresent(Agreement::advance);
+                agree(from, it -> status.lock().ifPresent(lock -> it.locks().onShown(from.validator(), lock)));
                 if (status.height() > replica.height()) {
                     catchUp.advance();
                 }
             }
+            case LogMessage.Probe(long sentNs) -> self.send(from, new LogMessage.Echo(sentNs));
+            case LogMessage.Echo(long sentNs) -> agree(from, it -> it.onEcho(from.validator(), sentNs));
             case LogMessage.FetchBlocks fetch -> catchUp.onFetch(from, fetch);
             case LogMessage.FetchHistory fetch -> catchUp.onFetchHistory(from, fetch);
             case LogMessage.Blocks blocks -> {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,11 +93,8 @@ final class Links {
             return;
         }
         known.put(from, status);
-        if (agrees(from)) {
-            status.lock().ifPresent(proofs::check);
-            if (status.view() < proofs.view()) {
-                self.send(from, new LogMessage.NewView(proofs.state().view()));
-            }
+        if (agrees(from) && status.view() < proofs.view()) {
+            self.send(from, new LogMessage.NewView(proofs.state().view()));
         }
         if (status.asks()) {
             self.send(from, status(false));
@@ -121,10 +119,10 @@ final class Links {
                 : alive(peer) && says(peer, status -> status.bar().filter(free).isPresent());
     }
 
-    /** Whether every live peer has told its lock since it entered the present view. */
-    boolean allInView() {
+    /** Whether every live peer that is not excused has told its lock since it entered the present view. */
+    boolean allInView(IntPredicate excused) {
         return all.stream()
-                .filter(peer -> agrees(peer) && alive(peer))
+                .filter(peer -> agrees(peer) && alive(peer) && !excused.test(peer.validator()))
                 .allMatch(peer -> says(peer, status -> status.view() >= proofs.view()));
     }
 

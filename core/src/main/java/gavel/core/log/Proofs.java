@@ -34,24 +34,17 @@ final class Proofs {
         return view;
     }
 
-    /** Always above the highest commit. */
+    /** Always above the highest commit. Its body is among the {@link Candidates}. */
     Optional<Lock> lock() {
         return state.lock();
     }
 
-    /** Takes what is higher, and true, from a peer's claims. */
+    /** Takes the commit and the view from a peer's claims, if they are higher and true. {@link Locks} takes locks. */
     void check(LogState claimed) {
         claimed.commit()
                 .filter(commit -> commit.height() > height() && commit.verify(self.cluster()))
                 .ifPresent(this::learn);
-        claimed.lock().ifPresent(this::check);
         check(claimed.view());
-    }
-
-    void check(Lock lock) {
-        if (raises(lock) && lock.verify(self.cluster())) {
-            learn(lock);
-        }
     }
 
     void check(ViewProof proof) {
@@ -80,7 +73,7 @@ final class Proofs {
         }
     }
 
-    private boolean raises(Lock lock) {
+    boolean raises(Lock lock) {
         return lock.height() > height() && lock().map(lock::isAfter).orElse(true);
     }
 

@@ -6,6 +6,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.log.ViewProof;
 import gavel.protocol.log.ViewProof.Wish;
 import gavel.protocol.quorum.Checks;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -23,6 +24,7 @@ final class Views {
     private final Proofs proofs;
     private final Links links;
     private final Pool pool;
+    private final Vigil vigil;
     private final NavigableMap<Integer, Wish> wishes = new TreeMap<>();
     private final Timing.Pace resend;
     private long wished;
@@ -35,11 +37,12 @@ final class Views {
     /** Waits are doubled this many times. */
     private int shift;
 
-    Views(Self self, Proofs proofs, Links links, Pool pool) {
+    Views(Self self, Proofs proofs, Links links, Pool pool, Vigil vigil) {
         this.self = self;
         this.proofs = proofs;
         this.links = links;
         this.pool = pool;
+        this.vigil = vigil;
         this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
         this.enteredNs = self.host().monotonicNs();
         this.unlockedNs = enteredNs;
@@ -54,18 +57,22 @@ final class Views {
         return leader(self.cluster(), proofs.view());
     }
 
-    /** Whether a new leader has heard its peers' locks, or has waited long enough for them. */
-    boolean locksAreIn() {
-        return nowNs() - enteredNs >= Timing.GRACE_NS << shift || links.allInView();
+    /** Whether a new leader has heard its peers' locks and has their bodies, or has waited long enough for them. */
+    boolean locksAreIn(boolean hasBodies) {
+        return nowNs() - enteredNs >= Timing.GRACE_NS << shift || (hasBodies && links.allInView(vigil::isLate));
     }
 
-    void onEntered() {
+    /** Runs {@code afterGrace} when this process, if it leads, need wait for locks no longer. */
+    void onEntered(Runnable afterGrace) {
         enteredNs = nowNs();
         if (waitNs().isEmpty()) {
             rotationStart = proofs.view();
         } else if (proofs.view() - rotationStart >= self.cluster().size()) {
             rotationStart = proofs.view();
             shift = Math.min(shift + 1, MAX_SHIFT);
+        }
+        if (leader() == self.validator()) {
+            self.host().after(Duration.ofNanos(Timing.GRACE_NS << shift), afterGrace);
         }
     }
 
@@ -98,11 +105,15 @@ final class Views {
         if (proofs.lock().isEmpty()) {
             unlockedNs = nowNs();
         }
-        long next = proofs.view() + 1;
-        if (!self.active() || !stuck() || voters(next) < self.cluster().quorum()) {
+        if (!self.active()) {
             return;
         }
-        while (!links.mayVote(leader(self.cluster(), next), next)) {
+        vigil.tick(leader());
+        long next = proofs.view() + 1;
+        if (!stuck() || voters(next) < self.cluster().quorum()) {
+            return;
+        }
+        while (!mayLead(next)) {
             next++;
         }
         if (resend.due() || next > wished) {
@@ -116,9 +127,14 @@ final class Views {
      * it. So a liar that keeps asking changes nothing while a quorum is honest.
      */
     private boolean stuck() {
-        return !links.mayVote(leader(), proofs.view())
+        return !mayLead(proofs.view())
                 || voters(proofs.view()) < self.cluster().quorum()
                 || waitNs().orElse(0) > patienceNs();
+    }
+
+    private boolean mayLead(long view) {
+        int leader = leader(self.cluster(), view);
+        return links.mayVote(leader, view) && !vigil.isLate(leader);
     }
 
     private int voters(long view) {

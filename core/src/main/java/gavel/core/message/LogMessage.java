@@ -69,7 +69,11 @@ public sealed interface LogMessage extends Message {
 
     /** Asks for the body of a block that may not be committed yet. */
     @Tag(56)
-    record FetchBody(long height, Digest body) implements LogMessage {}
+    record FetchBody(long height, Digest body) implements LogMessage {
+        public static FetchBody of(BlockHeader header) {
+            return new FetchBody(header.height(), header.commands());
+        }
+    }
 
     @Tag(57)
     record FetchedBody(Body body) implements LogMessage {
@@ -130,6 +134,13 @@ public sealed interface LogMessage extends Message {
 
     @Tag(67)
     record FetchCommand(Digest subject) implements LogMessage {}
+
+    /** Asks for an {@link Echo} at once. The time is the sender's monotonic clock. */
+    @Tag(80)
+    record Probe(long sentNs) implements LogMessage {}
+
+    @Tag(81)
+    record Echo(long sentNs) implements LogMessage {}
 
     private static boolean large(Body body) {
         long cuts = body.commands().stream()

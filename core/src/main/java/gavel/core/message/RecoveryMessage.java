@@ -23,6 +23,10 @@ public sealed interface RecoveryMessage extends Message {
      * @param refilling whether the sender's own disk was empty and is not yet full again
      */
     @Tag(3)
-    record Tell(Digest nonce, boolean refilling, List<Boot> boots, Optional<Memory> memory)
-            implements RecoveryMessage {}
+    record Tell(Digest nonce, boolean refilling, List<Boot> boots, Optional<Memory> memory) implements RecoveryMessage {
+        @Override
+        public boolean bulk() {
+            return memory.flatMap(it -> it.log().lockedBody()).isPresent();
+        }
+    }
 }

@@ -43,8 +43,8 @@ final class Unlocker {
             voteAgainNs = parts.nowNs() + 2 * parts.turns().retryNs();
             Held held = new Held(auction.id(), self.vote(ballot.statement()));
             self.store().afterSync(() -> self.broadcast(held));
-            offerCertificate();
         }
+        offerCertificate();
     }
 
     void onHeld(int sender, Held held) {
@@ -54,9 +54,10 @@ final class Unlocker {
         }
     }
 
-    /** Offered again with each vote: the log takes it only after the cut, which may reach this process later. */
+    /** Offered again at each step: the log takes it only after the cut, which may reach this process later. */
     private void offerCertificate() {
         ballot.certificate()
+                .filter(_ -> !auction.held(self.shard()))
                 .ifPresent(certificate -> submit.accept(new HoldShard(auction.id(), self.shard(), certificate)));
     }
 }

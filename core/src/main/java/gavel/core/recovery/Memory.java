@@ -1,16 +1,15 @@
 package gavel.core.recovery;
 
+import gavel.core.log.LogMemory;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.SignedHeader;
-import gavel.protocol.log.Body;
-import gavel.protocol.log.LogState;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 
 /** What one process tells another that has just started: all that the other may once have vouched for. */
-public record Memory(LogState log, List<Body> candidates, List<OfAuction> auctions) {
+public record Memory(LogMemory log, List<OfAuction> auctions) {
     /**
      * What a peer holds of one unsettled auction.
      *

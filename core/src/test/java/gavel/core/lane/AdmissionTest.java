@@ -125,6 +125,20 @@ class AdmissionTest {
     }
 
     @Test
+    void aWithdrawalInAStalledTipFreesNothingUntilItIsCertainToCount() {
+        Entries bid = bid(7);
+        Batch two = after(certify(first(bid), 5), SEALER.withdrawal(ACCOUNT, 0, slot(bid)));
+        Batch three = after(certify(two, 6), Entries.NONE);
+        List.of(first(bid), two, three).forEach(bench::propose);
+        bench.host.runMs(2_500);
+        assertThat(bench.lanes.heldCents(0)).isEqualTo(7);
+
+        bench.lanes.absorb(2, List.of(certify(three, 7)));
+        bench.host.runMs(200);
+        assertThat(bench.lanes.heldCents(0)).isZero();
+    }
+
+    @Test
     void anyValidatorGivesTheReceiptOfASlotInAnotherLaneEvenAfterTheClose() {
         Entries bid = bid(5);
         Batch two = after(certify(first(bid), 5), bid(1));

@@ -156,6 +156,23 @@ class VoterTest {
     }
 
     @Test
+    void aPromisePastItsOwnersLanesGetsNoVoteAndIsOwedUntilTheCutsBatchesAreHeld() {
+        Entries entry = bid(1);
+        for (int boot = 2; boot <= Limits.LANES_PER_OWNER + 1; boot++) {
+            bench.propose(Bench.batch(new LaneId(2, boot), Optional.empty(), entry));
+        }
+        bench.lanes.inheritPromises(3, List.of(one.signedHeader()));
+        Batch promised = Bench.batch(new LaneId(2, 2), Optional.empty(), entry);
+        assertThat(bench.lanes.promises()).contains(promised.signedHeader()).doesNotContain(one.signedHeader());
+        assertThat(bench.propose(first(bid(2)))).isEmpty();
+        assertThat(bench.lanes.holdsVotesInFlight()).isFalse();
+        bench.lanes.cut(Cut.of(Bench.CLUSTER, List.of(certify(one, 5))));
+        assertThat(bench.lanes.holdsVotesInFlight()).isFalse();
+        serve(one);
+        assertThat(bench.lanes.holdsVotesInFlight()).isTrue();
+    }
+
+    @Test
     void fetchesWhatItMissedAndTakesOnlyWhatTheCertificateVouchesFor() {
         Batch two = after(certify(one, 5), Entries.NONE);
         bench.lanes.absorb(3, List.of(certify(two, 6)));

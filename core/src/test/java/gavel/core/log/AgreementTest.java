@@ -21,6 +21,7 @@ import gavel.protocol.log.Phase;
 import gavel.protocol.log.ViewProof;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -187,7 +188,7 @@ class AgreementTest {
     }
 
     @Test
-    void aWipedValidatorTakesItsPeersLock() {
+    void aWipedValidatorTakesItsPeersLockWithItsBody() {
         net.lose = packet -> isVote(packet, Phase.COMMIT);
         net.log(9).submit(order());
         net.runMs(10);
@@ -195,19 +196,106 @@ class AgreementTest {
         net.wipe(21);
         net.start(21);
         assertThat(net.log(21).state().lock()).isPresent();
+        assertThat(net.log(21).memory()).isEqualTo(net.log(1).memory());
+        assertThat(net.log(21).memory().lockedBody()).isPresent();
+    }
+
+    @Test
+    void aTrueLockWhoseBodyNobodyHasDoesNotStopTheLog() {
+        Lock lost = lock(1, proposal(1, market.order(Market.enrol("lost", 99))));
+        net.logs().forEach(log -> show(log, 20, lost));
+        assertThat(commit(9)).isLessThan(500);
+    }
+
+    @Test
+    void suchALockDoesNotHideAnEarlierOneThatBindsAValidatorWhomTheQuorumNeeds() {
+        killFrom(1, 7);
+        net.msUntil(() -> net.log(21).view() == 7);
+        Order held = market.order(Market.enrol("held", 98));
+        Propose proposal = proposal(1, held);
+        show(net.log(21), 1, lock(1, proposal));
+        net.log(21)
+                .onMessage(
+                        new Peer(1, 0),
+                        new LogMessage.FetchedBody(proposal.body().orElseThrow()));
+        net.runMs(1);
+        Lock lost = lock(2, proposal(2, market.order(Market.enrol("lost", 99))));
+        net.logs().forEach(log -> show(log, 1, lost));
+        net.msUntilHeight(1);
+        assertThat(net.log(9).ledger().decided(held)).isPresent();
+    }
+
+    @Test
+    void recoveryTakesTheLatestLockThatComesWithItsOwnBodyAndHashesItInAJob() {
+        List<Propose> views = IntStream.rangeClosed(1, 3)
+                .mapToObj(view -> proposal(view, order()))
+                .toList();
+        List<LogMemory> memories = List.of(
+                memory(lock(3, views.get(2)), Optional.empty()),
+                memory(lock(2, views.get(1)), views.get(0).body()),
+                memory(lock(1, views.get(0)), views.get(0).body()));
+        net.lose = _ -> true;
+        List<LogMemory> adopted = new ArrayList<>();
+        net.log(21).adopt(memories, () -> adopted.add(net.log(21).memory()));
+        assertThat(adopted).isEmpty();
+        net.runMs(1);
+        assertThat(adopted).singleElement().satisfies(memory -> {
+            assertThat(memory.state().lock())
+                    .isEqualTo(memories.getLast().state().lock());
+            assertThat(memory.lockedBody()).isEqualTo(views.get(0).body());
+        });
+    }
+
+    @Test
+    void sevenLeadersLostHalfASecondBeforeACloseCostTheCutNothing() {
+        listClosingInMs(6_000);
+        net.runMs(5_500);
+        killFrom(leader(), 7);
+        net.runMs(500);
+        assertThat(commit(21)).isEqualTo(4);
+    }
+
+    @Test
+    void aLeaderThatIsHeardButHearsNothingIsReplacedBeforeAClose() {
+        listClosingInMs(6_000);
+        net.runMs(5_000);
+        int deaf = leader();
+        net.lose = packet -> packet.to().validator() == deaf;
+        net.runMs(1_000);
+        net.log(21).submit(order());
+        assertThat(net.msUntil(() -> net.log(21).ledger().height() == 2)).isEqualTo(4);
+    }
+
+    @Test
+    void aCloseChangesNoLeaderIfItIsPromptOrNobodyIsAndTheLogThenFallsSilent() {
+        listClosingInMs(6_000);
+        net.runMs(3_000);
+        net.lose = packet ->
+                packet.message() instanceof LogMessage.Echo && !packet.from().equals(packet.to());
+        net.runMs(4_000);
+        assertThat(net.log(21).view()).isEqualTo(1);
+        net.traffic.clear();
+        net.runMs(1_000);
+        assertThat(net.traffic).isEmpty();
     }
 
     @Test
     void recoveryIgnoresClaimsThatAreNotProved() {
-        BlockHeader header = new BlockHeader(99, Digest.ZERO, Digest.ZERO, Optional.empty());
+        Body body = new Body(List.of(order()));
+        BlockHeader header = new BlockHeader(99, Digest.ZERO, body.digest(), Optional.empty());
         Certificate wrong = KEYS.certify(Digest.ZERO, 1);
         var wish = new ViewProof.Wish(99, KEYS.vote(1, ViewProof.Wish.statement(99), 1));
         LogState before = net.log(21).state();
         net.log(21)
-                .adopt(List.of(new LogState(
-                        Optional.of(new Commit(1, header, wrong)),
-                        new ViewProof(Collections.nCopies(14, wish)),
-                        Optional.of(new Lock(1, header, wrong)))));
+                .adopt(
+                        List.of(new LogMemory(
+                                new LogState(
+                                        Optional.of(new Commit(1, header, wrong)),
+                                        new ViewProof(Collections.nCopies(14, wish)),
+                                        Optional.of(new Lock(1, header, wrong))),
+                                Optional.of(body))),
+                        () -> {});
+        net.runMs(1);
         assertThat(net.log(21).state()).isEqualTo(before);
         assertThat(net.log(21).caughtUp()).isTrue();
     }
@@ -274,6 +362,29 @@ class AgreementTest {
     private long commit(int through) {
         net.log(through).submit(order());
         return net.msUntilHeight(accounts);
+    }
+
+    /** The market's auctions close at time zero, so the clocks go back instead. */
+    private void listClosingInMs(long ms) {
+        accounts++;
+        net.log(21).submit(market.order(market.list("day")));
+        net.msUntilHeight(1);
+        for (int validator = 1; validator <= 21; validator++) {
+            var host = net.node(validator, 0).host();
+            host.skewNs = -host.monotonicNs() - ms * 1_000_000;
+        }
+    }
+
+    private static Lock lock(long view, Propose proposal) {
+        return new Lock(view, proposal.header(), KEYS.certify(Phase.PREPARE.statement(view, proposal.header()), 1));
+    }
+
+    private static void show(ControlLog to, int sender, Lock lock) {
+        to.onMessage(new Peer(sender, 0), new LogMessage.Status(0, 1, Optional.empty(), Optional.of(lock), false));
+    }
+
+    private static LogMemory memory(Lock lock, Optional<Body> body) {
+        return new LogMemory(new LogState(Optional.empty(), LogState.EMPTY.view(), Optional.of(lock)), body);
     }
 
     private int leader() {

@@ -134,6 +134,17 @@ class OpeningTest {
     }
 
     @Test
+    void aHoldThatCameTooEarlyForTheLogIsOfferedAgainAsSoonAsTheLogMoves() {
+        List<Integer> offered = new ArrayList<>();
+        all.tamperLog = (from, command) -> command instanceof Command.HoldShard && offered.add(from) ? null : command;
+        all.close();
+        all.agenda.runUntil(ofSeconds(5), () -> offered.contains(1));
+        offered.clear();
+        all.member(1).opening.advance();
+        assertThat(offered).contains(1);
+    }
+
+    @Test
     void neverOpensACancelledAuction() {
         all.agenda.runFor(ofSeconds(1));
         all.order(new Instruction.Cancel(DAY.id, "postponed"));

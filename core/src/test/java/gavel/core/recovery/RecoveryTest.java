@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.ManualHost;
 import gavel.core.Self;
 import gavel.core.TestCluster;
+import gavel.core.log.LogMemory;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Tell;
-import gavel.protocol.log.LogState;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Validator 1 of 21 starts on an empty disk. The test plays the others. */
 class RecoveryTest {
     private static final TestCluster ALL = TestCluster.of(21, 14, 1);
-    private static final Memory NOTHING = new Memory(LogState.EMPTY, List.of(), List.of());
+    private static final Memory NOTHING = new Memory(LogMemory.EMPTY, List.of());
 
     private final ManualHost host = new ManualHost();
     private final Self self = ALL.self(1, host);

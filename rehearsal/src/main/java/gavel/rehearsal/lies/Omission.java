@@ -1,13 +1,13 @@
 package gavel.rehearsal.lies;
 
 import gavel.core.Peer;
+import gavel.core.log.LogMemory;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.recovery.Memory;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
-import gavel.protocol.log.LogState;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -36,7 +36,7 @@ record Omission(Forger forger) implements Deceit {
                                         .filter(boot -> boot.validator()
                                                 == forger.peer().validator())
                                         .toList(),
-                                tell.memory().map(_ -> new Memory(LogState.EMPTY, List.of(), List.of())));
+                                tell.memory().map(_ -> new Memory(LogMemory.EMPTY, List.of())));
                     default -> message;
                 });
     }
