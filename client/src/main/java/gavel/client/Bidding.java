@@ -5,6 +5,7 @@ import gavel.client.net.Links;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Reason;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
@@ -13,6 +14,7 @@ import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -21,10 +23,14 @@ public final class Bidding {
     /** Small enough that a burst spreads over many validators and leaves room in their batches for others. */
     private static final int REQUEST_ENTRIES = 256;
 
+    /** A request is answered whole, and a validator lets one account's crowd of entries wait, so a crowd goes alone. */
+    private static final int CROWD = 16;
+
     private final Client client;
     private final Digest auction;
     private final long closeNs;
     private final int shard;
+    private final Links links;
     private final String url;
 
     /** What was sent since the loop last ran, and so no more than the caller already holds in memory. */
@@ -35,6 +41,7 @@ public final class Bidding {
         this.auction = auction;
         this.closeNs = closeNs;
         this.shard = shard;
+        this.links = client.links(shard);
         this.url = Urls.entries(auction);
     }
 
@@ -54,13 +61,10 @@ public final class Bidding {
             parcels.add(new Parcel(entries, i));
             fates.add(parcels.getLast().fate());
         }
-        boolean first;
-        synchronized (this) {
-            first = queued.isEmpty();
-            queued.addAll(parcels);
-        }
-        if (first) {
-            links().loop().execute(this::flush);
+        if (parcels.size() >= CROWD) {
+            links.loop().execute(() -> deliver(parcels));
+        } else if (enqueue(parcels)) {
+            links.loop().execute(this::flush);
         }
         return fates;
     }
@@ -99,8 +103,12 @@ public final class Bidding {
         return client.certificates();
     }
 
+    CompletableFuture<List<Optional<Reason>>> flaws(Entries entries) {
+        return client.flaws().of(auction, shard, entries);
+    }
+
     Links links() {
-        return client.links(shard);
+        return links;
     }
 
     Digest auction() {
@@ -136,12 +144,23 @@ public final class Bidding {
         return fates;
     }
 
+    /** Returns whether these are the first in the queue. */
+    private synchronized boolean enqueue(List<Parcel> parcels) {
+        boolean first = queued.isEmpty();
+        queued.addAll(parcels);
+        return first;
+    }
+
     private void flush() {
         List<Parcel> parcels;
         synchronized (this) {
             parcels = queued;
             queued = new ArrayList<>(1);
         }
+        deliver(parcels);
+    }
+
+    private void deliver(List<Parcel> parcels) {
         for (int from = 0; from < parcels.size(); from += REQUEST_ENTRIES) {
             new Delivery(this, parcels.subList(from, Math.min(parcels.size(), from + REQUEST_ENTRIES))).attempt();
         }

@@ -7,9 +7,10 @@ import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One party's own connections to the cluster. It is thread-safe and no method blocks. Futures complete on the library's
@@ -18,15 +19,15 @@ import java.util.stream.IntStream;
 public final class Client implements AutoCloseable {
     private final Network network;
     private final Loop loop;
-    private final List<Links> links;
+    private final int connections;
+    private final Map<Integer, Links> links = new ConcurrentHashMap<>(2);
     private final Reader reader;
+    private volatile boolean closed;
 
     Client(Network network, Loop loop, int connections) {
         this.network = network;
         this.loop = loop;
-        this.links = IntStream.range(0, network.cluster().shards())
-                .mapToObj(shard -> new Links(network.dialer(), loop, network.reputation(shard), shard, connections))
-                .toList();
+        this.connections = connections;
         this.reader = new Reader(this);
     }
 
@@ -68,7 +69,8 @@ public final class Client implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.execute(() -> links.forEach(Links::close));
+        closed = true;
+        loop.execute(() -> links.values().forEach(Links::close));
     }
 
     /** One request to one process, with no retry. */
@@ -88,7 +90,13 @@ public final class Client implements AutoCloseable {
     }
 
     Links links(int shard) {
-        return links.get(shard);
+        Objects.checkIndex(shard, cluster().shards());
+        return links.computeIfAbsent(
+                shard, _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed));
+    }
+
+    Flaws flaws() {
+        return network.flaws();
     }
 
     Certificates certificates() {

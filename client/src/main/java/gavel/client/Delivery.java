@@ -12,12 +12,14 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.MalformedException;
+import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Carries one request's entries from validator to validator, always the same bytes, until each has a fate. It goes
@@ -39,10 +41,12 @@ final class Delivery {
     /** After this many times the usual patience, a hedge needs no credit: no validator can sit on a bid. */
     private static final int LIMIT_OF_PATIENCE = 3;
 
+    private static final int MOST_DOUBLINGS = 3;
+
     /** The close needs only one other witness than a refuser and this machine's clock. */
     private static final int WITNESSES_OF_CLOSE = 2;
 
-    private record Attempt(int validator, long sentNs, List<Parcel> parcels) {}
+    private record Attempt(int validator, long sentNs, long leftNs, List<Parcel> parcels) {}
 
     private final Bidding bidding;
     private final Links links;
@@ -62,6 +66,10 @@ final class Delivery {
     private int hedges;
 
     private int pauses;
+    private int scoutings;
+
+    /** Whether the client has looked for flaws in its own entries, with no validator having named one. */
+    private boolean examined;
 
     /** Whether some validator may have put the entries in a batch without saying so. */
     private boolean maybeTaken;
@@ -75,17 +83,17 @@ final class Delivery {
     }
 
     void attempt() {
-        if (isOver()) {
+        if (isOver() || (!links.hasOpen(asked()) && scout())) {
             return;
         }
-        Optional<Link> chosen = links.chooseAny(asked());
+        Optional<Link> chosen = links.choose(asked());
         if (chosen.isEmpty()) {
             tried = ValidatorSet.NONE;
             pause(0);
             return;
         }
         Link link = chosen.get();
-        Attempt attempt = new Attempt(link.validator(), System.nanoTime(), open);
+        Attempt attempt = new Attempt(link.validator(), System.nanoTime(), bidding.untilCloseNs(), open);
         flying.add(attempt);
         long patienceNs = reputation.patienceNs();
         schedule(bolder(patienceNs) * 2 / 3, () -> onSlow(attempt, patienceNs));
@@ -95,6 +103,26 @@ final class Delivery {
                     maybeTaken |= link.isOpen();
                     onUseless(attempt);
                 });
+    }
+
+    /** Waits for whichever new connection opens first, so that no copy is spent on a validator that is gone. */
+    private boolean scout() {
+        long handshakeNs = reputation.patienceNs() * 2 / 3;
+        long waitNs = handshakeNs << Math.min(scoutings, MOST_DOUBLINGS);
+        Optional<Future<?>> opening = links.scout(asked(), Math.max(handshakeNs, waitNs / 2));
+        opening.ifPresent(any -> {
+            schedule(waitNs, () -> {
+                scoutings++;
+                attempt();
+            });
+            Loop.Timer waiting = timer;
+            any.onComplete(_ -> {
+                if (timer.equals(waiting)) {
+                    attempt();
+                }
+            });
+        });
+        return opening.isPresent();
     }
 
     /** Near the close, leaves time for two more tries. */
@@ -124,11 +152,10 @@ final class Delivery {
         if (isOver()) {
             return;
         }
-        ValidatorSet mute = links.findMute(patienceNs / 3);
-        tried = tried.plus(mute);
-        if (mute.has(attempt.validator()) || reputation.judgeSilence(attempt.validator(), attempt.sentNs())) {
+        if (links.findMute(bolder(patienceNs / 3)).has(attempt.validator())
+                || reputation.judgeSilence(attempt.validator(), attempt.sentNs())) {
             attempt();
-        } else if (isOverdue(attempt) || isWorthHedging(attempt, patienceNs)) {
+        } else if (isOverdue(attempt) || isWorthHedging()) {
             hedges++;
             attempt();
         } else {
@@ -136,20 +163,25 @@ final class Delivery {
         }
     }
 
-    /** It needs no credit and may dial, so after the first few each such hedge waits twice as long as the last. */
+    /**
+     * It needs no credit and may dial, so after the first few each such hedge waits twice as long as the last. A late
+     * receipt is never waited for longer than would be left for the copy.
+     */
     private boolean isOverdue(Attempt attempt) {
-        return System.nanoTime() - attempt.sentNs()
-                >= (LIMIT_OF_PATIENCE * reputation.patienceNs()) << Math.max(0, hedges - 2);
+        long patienceNs = reputation.patienceNs();
+        long limitNs = (LIMIT_OF_PATIENCE * patienceNs) << Math.max(0, hedges - 2);
+        if (bidding.untilCloseNs() > 0) {
+            limitNs = Math.clamp(attempt.leftNs() / 2, patienceNs, limitNs);
+        }
+        return System.nanoTime() - attempt.sentNs() >= limitNs;
     }
 
-    /** Against a validator that may be merely slow: on credit, or at the last chance if it has shown no sign of work. */
-    private boolean isWorthHedging(Attempt attempt, long patienceNs) {
-        long leftNs = bidding.untilCloseNs();
-        if (leftNs <= 0 || hedges > 0 || !links.hasOpen(asked())) {
-            return false;
-        }
-        boolean lastChance = leftNs < patienceNs && !reputation.hasServed(attempt.validator(), attempt.sentNs());
-        return lastChance || reputation.affordHedge(open.size());
+    /** Against a validator that may be merely slow: one copy, on credit. */
+    private boolean isWorthHedging() {
+        return bidding.untilCloseNs() > 0
+                && hedges == 0
+                && links.hasOpen(asked())
+                && reputation.affordHedge(open.size());
     }
 
     private void onReply(Attempt attempt, Reply reply) {
@@ -215,7 +247,12 @@ final class Delivery {
         } else if (suspects.isEmpty()) {
             moveOn(attempt);
         } else {
-            examine(attempt, suspects);
+            examine(suspects, sound -> {
+                if (sound) {
+                    reputation.shun(validator);
+                }
+                moveOn(attempt);
+            });
         }
     }
 
@@ -229,25 +266,25 @@ final class Delivery {
         return 1;
     }
 
-    private void examine(Attempt attempt, List<Parcel> suspects) {
+    /** Refuses those that are flawed, and then says whether any was sound. */
+    private void examine(List<Parcel> suspects, Consumer<Boolean> then) {
         Entries entries = new Entries(Parcel.bytes(suspects));
-        var _ = CompletableFuture.supplyAsync(
-                        () -> Flaws.of(bidding.cluster(), bidding.auction(), bidding.shard(), entries))
+        var _ = bidding.flaws(entries)
                 .thenAcceptAsync(
                         flaws -> {
                             for (int i = 0; i < suspects.size(); i++) {
                                 Parcel parcel = suspects.get(i);
-                                flaws.get(i)
-                                        .ifPresentOrElse(
-                                                flaw -> parcel.fate().complete(new Fate.Refused(flaw)),
-                                                () -> reputation.shun(attempt.validator()));
+                                flaws.get(i).ifPresent(flaw -> parcel.fate().complete(new Fate.Refused(flaw)));
                             }
-                            moveOn(attempt);
+                            then.accept(flaws.contains(Optional.empty()));
                         },
                         links.loop());
     }
 
-    /** One busy validator sends a client elsewhere at once. If more are, running round them would only add load. */
+    /**
+     * One busy validator sends a client elsewhere at once. If more are, running round them would only add load. They
+     * are also too busy for a sender of forgeries, so the client then makes sure that it is not one.
+     */
     private void onBusy(Attempt attempt, int retryAfterMs) {
         flying.remove(attempt);
         boolean first = busy.size() == 0;
@@ -260,6 +297,10 @@ final class Delivery {
             attempt();
         } else if (!isOver()) {
             pause(retryAfterMs * MS);
+            if (!examined) {
+                examined = true;
+                examine(open, _ -> isOver());
+            }
         }
     }
 

@@ -1,14 +1,11 @@
 package gavel.client;
 
 import gavel.client.net.Dialer;
-import gavel.client.net.Reputation;
 import gavel.protocol.Cluster;
-import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * A process's access to one cluster: its threads, the certificates it has verified, and which validators it has found
- * silent. Make one, and any number of {@link Client}s from it. Thread-safe.
+ * A process's access to one cluster: its threads and the certificates it has verified. Make one, and any number of
+ * {@link Client}s from it. Each client judges the validators by itself. Thread-safe.
  */
 public final class Network implements AutoCloseable {
     private static final int HOME_AND_STANDBY = 2;
@@ -16,7 +13,7 @@ public final class Network implements AutoCloseable {
     private final Cluster cluster;
     private final Dialer dialer;
     private final Certificates certificates;
-    private final List<Reputation> reputations;
+    private final Flaws flaws;
 
     /** One event loop, which carries some tens of thousands of bids a second. */
     public Network(Cluster cluster) {
@@ -27,9 +24,7 @@ public final class Network implements AutoCloseable {
         this.cluster = cluster;
         this.dialer = new Dialer(cluster, threads);
         this.certificates = new Certificates(cluster, Math.max(1, threads / 2));
-        this.reputations = IntStream.range(0, cluster.shards())
-                .mapToObj(_ -> new Reputation(cluster.size(), cluster.quorum(), System::nanoTime))
-                .toList();
+        this.flaws = new Flaws(cluster);
     }
 
     /** Loads the native TLS library, which takes a while. A short-lived program can do it early, on another thread. */
@@ -59,17 +54,18 @@ public final class Network implements AutoCloseable {
     public void close() {
         dialer.close();
         certificates.close();
+        flaws.close();
     }
 
     Dialer dialer() {
         return dialer;
     }
 
-    Certificates certificates() {
-        return certificates;
+    Flaws flaws() {
+        return flaws;
     }
 
-    Reputation reputation(int shard) {
-        return reputations.get(shard);
+    Certificates certificates() {
+        return certificates;
     }
 }

@@ -62,12 +62,17 @@ public final class Liveness {
     }
 
     public boolean hasQuorum() {
-        long sinceNs = host.monotonicNs() - SILENT_NS;
+        return heardWithin(SILENT_NS) >= cluster.quorum();
+    }
+
+    /** How many validators were heard from that lately, this one included. */
+    public int heardWithin(long windowNs) {
+        long sinceNs = host.monotonicNs() - windowNs;
         int heard = 1;
         for (int validator = 1; validator <= cluster.size(); validator++) {
             heard += validator != self && heardNs[validator] - sinceNs > 0 ? 1 : 0;
         }
-        return heard >= cluster.quorum();
+        return heard;
     }
 
     /** Another validator each time, in turn, passing over the silent unless all are. */

@@ -30,6 +30,7 @@ public final class Link {
     private int callsInFlight;
     private long pingedNs = System.nanoTime();
     private boolean pinging;
+    private boolean mute;
     private boolean stirred;
     private boolean ended;
 
@@ -71,13 +72,28 @@ public final class Link {
         if (isOpen() && !pinging) {
             pinging = true;
             pingedNs = System.nanoTime();
-            connection.result().ping(Buffer.buffer(new byte[PING_BYTES])).onComplete(_ -> pinging = false);
+            connection.result().ping(Buffer.buffer(new byte[PING_BYTES])).onComplete(_ -> heard());
         }
     }
 
     /** Whether a ping, or the dialling, has gone unanswered for this long. */
-    boolean isMute(long waitNs) {
+    boolean hasKeptWaiting(long waitNs) {
         return (pinging || !isOpen()) && System.nanoTime() - pingedNs >= waitNs;
+    }
+
+    /** Whether it was given up on, and has not answered since. */
+    boolean isMute() {
+        return mute;
+    }
+
+    void markMute() {
+        mute = true;
+        watchSoon();
+    }
+
+    /** Fails if the dialling does. */
+    Future<?> opening() {
+        return connection;
     }
 
     int bytesInFlight() {
@@ -90,6 +106,8 @@ public final class Link {
             if (dialled.succeeded()) {
                 // A reset is an ordinary end here, and the close that follows reports it.
                 dialled.result().exceptionHandler(_ -> {}).closeHandler(_ -> end());
+                heard();
+                watchSoon();
             } else {
                 links.reputation().shun(validator);
                 end();
@@ -127,6 +145,11 @@ public final class Link {
         return reply.future();
     }
 
+    private void heard() {
+        pinging = false;
+        mute = false;
+    }
+
     private void watchSoon() {
         if (watch.equals(Loop.Timer.NONE) && !ended) {
             watch = links.loop().after(WATCH_NS, this::watch);
@@ -142,7 +165,7 @@ public final class Link {
         if (stirred) {
             stirred = false;
             watchSoon();
-        } else if (callsInFlight > 0 || links.canSpare(this)) {
+        } else if (callsInFlight > 0 || mute || links.canSpare(this)) {
             close();
         }
     }

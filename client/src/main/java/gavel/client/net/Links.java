@@ -1,5 +1,6 @@
 package gavel.client.net;
 
+import gavel.protocol.Cluster;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,25 +30,31 @@ public final class Links {
     private static final long REPLACE_LAST_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final int MOST_DOUBLINGS = 6;
-    private static final int ROUND_TRIPS_TO_OPEN = 2;
+
+    /** A handshake may take this many times as long as a ping. */
+    private static final int PINGS_TO_OPEN = 2;
+
+    /** With a third of the validators gone, one of so many is alive 99 times in 100. */
+    private static final int SCOUTS = 3;
 
     private final Dialer dialer;
     private final Loop loop;
     private final Reputation reputation;
     private final int shard;
     private final int standing;
+    private final BooleanSupplier closed;
 
     /** The least recently chosen comes first. */
     private final List<Link> links = new ArrayList<>();
 
     private Loop.Timer refill = Loop.Timer.NONE;
     private boolean kept;
-    private boolean closed;
 
-    public Links(Dialer dialer, Loop loop, Reputation reputation, int shard, int standing) {
+    public Links(Cluster cluster, Dialer dialer, Loop loop, int shard, int standing, BooleanSupplier closed) {
         this.dialer = dialer;
         this.loop = loop;
-        this.reputation = reputation;
+        this.reputation = new Reputation(cluster.size(), cluster.quorum(), System::nanoTime);
+        this.closed = closed;
         this.shard = shard;
         this.standing = standing;
     }
@@ -67,7 +76,7 @@ public final class Links {
     public Future<Void> keepOpen() {
         kept = true;
         List<Future<Void>> dialled = new ArrayList<>();
-        while (links.size() < standing && !closed) {
+        while (links.size() < standing && !isClosed()) {
             Optional<Integer> validator = linked().plus(reputation.shunned()).anyOther(reputation.validators());
             if (validator.isEmpty()) {
                 refillWithin(REPLACE_STANDBY_NS);
@@ -78,21 +87,50 @@ public final class Links {
         return Future.join(dialled).mapEmpty();
     }
 
-    /** The best connection to a validator in good standing and not in {@code avoid}. It may still be opening. */
+    /**
+     * The best connection to a validator that is not in {@code avoid}. It may still be opening, and in the last resort it
+     * is to one that is mute or shunned.
+     */
     public Optional<Link> choose(ValidatorSet avoid) {
         reputation.dueForProbe().ifPresent(this::probe);
-        return best(avoid.plus(reputation.shunned()));
+        return best(avoid.plus(doubted())).or(() -> best(avoid));
     }
 
-    /** The same, whatever their standing: the last resort. */
-    public Optional<Link> chooseAny(ValidatorSet avoid) {
-        return choose(avoid).or(() -> best(avoid));
-    }
-
-    /** Whether {@link #choose} has an open connection to give, and so need not dial. */
+    /** Whether {@link #choose} has a good, open connection to give. */
     public boolean hasOpen(ValidatorSet avoid) {
-        ValidatorSet unwanted = avoid.plus(reputation.shunned());
-        return links.stream().anyMatch(link -> link.isOpen() && !unwanted.has(link.validator()));
+        ValidatorSet unwanted = avoid.plus(doubted());
+        for (Link link : links) {
+            if (link.isOpen() && !unwanted.has(link.validator())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Dials validators outside {@code avoid}, and several at once if some are known to be in trouble, since others may
+     * be too. The future completes when one has answered or all have failed. Empty if there is none left to wait for.
+     *
+     * @param waitNs how long a handshake may take before another is started in its place
+     */
+    public Optional<Future<?>> scout(ValidatorSet avoid, long waitNs) {
+        ValidatorSet doubted = doubted();
+        List<Future<?>> dialling = new ArrayList<>();
+        int hopeful = 0;
+        for (Link link : links) {
+            if (!link.isOpen() && !avoid.has(link.validator())) {
+                dialling.add(link.opening());
+                hopeful += link.hasKeptWaiting(waitNs) ? 0 : 1;
+            }
+        }
+        for (int wanted = doubted.size() == 0 ? 1 : SCOUTS; hopeful < wanted; hopeful++) {
+            Optional<Integer> fresh = avoid.plus(doubted()).plus(linked()).anyOther(reputation.validators());
+            if (fresh.isEmpty()) {
+                break;
+            }
+            dialling.add(to(fresh.get()).opening());
+        }
+        return hopeful == 0 ? Optional.empty() : Optional.of(Future.any(dialling));
     }
 
     /** Pings the standbys too, so that a hedge does not go to a second silent validator. */
@@ -101,15 +139,18 @@ public final class Links {
     }
 
     /**
-     * Finds the validators that have left a ping unanswered for {@code waitNs}, or a handshake for longer, and are now
-     * shunned for it. The wait doubles with each extra connection, or else a slow machine would breed handshakes.
+     * The validators that have left a ping unanswered for {@code waitNs}, or a handshake for longer. They are avoided
+     * until they answer. If none has answered, the trouble may be this machine's or everyone's, and dialling would add
+     * to it, so the wait is then longer, and doubles with each extra connection. At most n - q are mute at a time.
      */
     public ValidatorSet findMute(long waitNs) {
-        long pingNs = waitNs << Math.clamp(links.size() - standing, 0, MOST_DOUBLINGS);
-        ValidatorSet mute = ValidatorSet.NONE;
+        boolean witnessed = links.stream().anyMatch(link -> link.isOpen() && !link.hasKeptWaiting(waitNs));
+        long pingNs = witnessed ? waitNs : waitNs << Math.clamp(1 + links.size() - standing, 1, MOST_DOUBLINGS);
+        ValidatorSet mute = mute();
         for (Link link : links) {
-            if (link.isMute(link.isOpen() ? pingNs : ROUND_TRIPS_TO_OPEN * pingNs)
-                    && reputation.suspect(link.validator())) {
+            if (mute.size() < reputation.expendable()
+                    && link.hasKeptWaiting(link.isOpen() ? pingNs : PINGS_TO_OPEN * pingNs)) {
+                link.markMute();
                 mute = mute.with(link.validator());
             }
         }
@@ -122,9 +163,9 @@ public final class Links {
         List<Integer> order = new ArrayList<>(
                 IntStream.rangeClosed(1, reputation.validators()).boxed().toList());
         Collections.shuffle(order, ThreadLocalRandom.current());
-        ValidatorSet shunned = reputation.shunned();
+        ValidatorSet doubted = doubted();
         ValidatorSet linked = linked();
-        order.sort(Comparator.comparing(shunned::has).thenComparing(validator -> !linked.has(validator)));
+        order.sort(Comparator.comparing(doubted::has).thenComparing(validator -> !linked.has(validator)));
         return order;
     }
 
@@ -140,11 +181,11 @@ public final class Links {
     }
 
     public boolean isClosed() {
-        return closed;
+        return closed.getAsBoolean();
     }
 
+    /** Ends the connections of a client that is closed. */
     public void close() {
-        closed = true;
         refill.cancel();
         List.copyOf(links).forEach(Link::close);
     }
@@ -155,7 +196,7 @@ public final class Links {
 
     void forget(Link link) {
         links.remove(link);
-        if (kept && !closed && links.size() < standing) {
+        if (kept && !isClosed() && links.size() < standing) {
             refillWithin(links.isEmpty() ? REPLACE_LAST_NS : REPLACE_STANDBY_NS);
         }
     }
@@ -184,17 +225,31 @@ public final class Links {
         return link.bytesInFlight() + (link.isOpen() ? 0 : BUSY_BYTES);
     }
 
+    private ValidatorSet doubted() {
+        return reputation.shunned().plus(mute());
+    }
+
+    private ValidatorSet mute() {
+        return validatorsOf(Link::isMute);
+    }
+
     private ValidatorSet linked() {
-        ValidatorSet linked = ValidatorSet.NONE;
+        return validatorsOf(_ -> true);
+    }
+
+    private ValidatorSet validatorsOf(Predicate<Link> wanted) {
+        ValidatorSet validators = ValidatorSet.NONE;
         for (Link link : links) {
-            linked = linked.with(link.validator());
+            validators = wanted.test(link) ? validators.with(link.validator()) : validators;
         }
-        return linked;
+        return validators;
     }
 
     private Link dial(int validator) {
         Link link = new Link(
-                this, validator, closed ? Future.failedFuture("the client is closed") : dialer.dial(validator, shard));
+                this,
+                validator,
+                isClosed() ? Future.failedFuture("the client is closed") : dialer.dial(validator, shard));
         links.add(link);
         return link;
     }

@@ -7,11 +7,12 @@ import java.util.function.LongSupplier;
 
 /**
  * How the validators of one shard have answered lately: whom to avoid, how long to wait for a receipt, and how many
- * hedges are affordable. All clients of a process share it. It guides where bids go, and never what is believed.
+ * hedges are affordable. It guides where one client's bids go, and never what is believed. It belongs to one
+ * {@link Loop}.
  */
 public final class Reputation {
     private static final long MS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long FIRST_PATIENCE_NS = 250 * MS;
+    private static final long FIRST_PATIENCE_NS = 200 * MS;
     private static final long PATIENCE_MARGIN_NS = 20 * MS;
     private static final long MOST_PATIENCE_NS = 1_000 * MS;
     private static final long FIRST_PROBE_NS = 500 * MS;
@@ -22,7 +23,8 @@ public final class Reputation {
     /** Hedges against a validator that may be merely slow add at most one entry for this many sent. */
     private static final int SENT_PER_HEDGE = 10;
 
-    private static final int MOST_CREDIT = 1024 * SENT_PER_HEDGE;
+    /** Credit fades, or a day's quiet bidding would pay for a copy of every bid of the last second. */
+    private static final double CREDIT_LIFE_NS = 2_000 * MS;
 
     private static final class Standing {
         /** A moving average, or 0 if unknown. */
@@ -37,17 +39,19 @@ public final class Reputation {
     private final LongSupplier clockNs;
     private final int expendable;
     private final Standing[] standings;
-    private volatile ValidatorSet shunned = ValidatorSet.NONE;
-    private volatile long patienceNs = FIRST_PATIENCE_NS;
+    private ValidatorSet shunned = ValidatorSet.NONE;
+    private long patienceNs = FIRST_PATIENCE_NS;
     private long medianAtNs;
 
     /** When the newest request that has its receipt was sent. */
     private long newestServedNs;
 
-    /** It starts empty: otherwise many small traders, each with a process of its own, would all hedge at once. */
-    private int credit;
+    /** Entries served lately, less the price of hedges. A client that sends little never has enough for one. */
+    private double credit;
 
-    public Reputation(int validators, int quorum, LongSupplier clockNs) {
+    private long creditAtNs;
+
+    Reputation(int validators, int quorum, LongSupplier clockNs) {
         this.clockNs = clockNs;
         this.expendable = validators - quorum;
         this.standings = new Standing[validators];
@@ -59,10 +63,16 @@ public final class Reputation {
         }
         this.medianAtNs = longAgoNs;
         this.newestServedNs = longAgoNs;
+        this.creditAtNs = longAgoNs;
     }
 
     public int validators() {
         return standings.length;
+    }
+
+    /** How many validators the cluster can do without. */
+    int expendable() {
+        return expendable;
     }
 
     public ValidatorSet shunned() {
@@ -75,7 +85,7 @@ public final class Reputation {
     }
 
     /** Notes verified receipts for {@code entries} entries that were sent at {@code sentNs}. */
-    public synchronized void served(int validator, long sentNs, int entries) {
+    public void served(int validator, long sentNs, int entries) {
         long nowNs = clockNs.getAsLong();
         long waitNs = Math.min(nowNs - sentNs, 2 * MOST_PATIENCE_NS);
         Standing standing = standing(validator);
@@ -84,7 +94,8 @@ public final class Reputation {
         if (sentNs - newestServedNs > 0) {
             newestServedNs = sentNs;
         }
-        credit = Math.min(MOST_CREDIT, credit + entries);
+        fadeCredit(nowNs);
+        credit += entries;
         if (nowNs - medianAtNs >= MEDIAN_AGE_NS) {
             medianAtNs = nowNs;
             patienceNs = Math.min(MOST_PATIENCE_NS, medianWaitNs() * 3 / 2 + PATIENCE_MARGIN_NS);
@@ -100,7 +111,7 @@ public final class Reputation {
      * Whether a validator that has sat on a request since {@code sentNs} is silent, in which case it is suspected: it has
      * given no receipt meanwhile, though others have served later requests. If all are stalled, none is silent.
      */
-    public synchronized boolean judgeSilence(int validator, long sentNs) {
+    public boolean judgeSilence(int validator, long sentNs) {
         long nowNs = clockNs.getAsLong();
         boolean silent = nowNs - sentNs >= patienceNs
                 && nowNs - standing(validator).receiptAtNs >= patienceNs * 3 / 4
@@ -109,7 +120,7 @@ public final class Reputation {
     }
 
     /** Whether the validator has given any receipt since then. */
-    public synchronized boolean hasServed(int validator, long sinceNs) {
+    public boolean hasServed(int validator, long sinceNs) {
         return standing(validator).receiptAtNs - sinceNs > 0;
     }
 
@@ -117,7 +128,7 @@ public final class Reputation {
      * Shuns on the evidence of time alone. If more than n - q seem slow, then the cluster or this process is, and moving
      * every client would only add handshakes. Returns whether it is shunned.
      */
-    synchronized boolean suspect(int validator) {
+    private boolean suspect(int validator) {
         if (shunned.size() < expendable) {
             shun(validator);
         }
@@ -125,7 +136,8 @@ public final class Reputation {
     }
 
     /** Takes the price of hedging so many entries, if there is the credit for it. */
-    public synchronized boolean affordHedge(int entries) {
+    public boolean affordHedge(int entries) {
+        fadeCredit(clockNs.getAsLong());
         boolean affordable = credit >= entries * SENT_PER_HEDGE;
         if (affordable) {
             credit -= entries * SENT_PER_HEDGE;
@@ -134,7 +146,7 @@ public final class Reputation {
     }
 
     /** Avoids the validator until a probe finds it ready. One that keeps failing is probed ever less often. */
-    public synchronized void shun(int validator) {
+    public void shun(int validator) {
         if (!shunned.has(validator)) {
             long nowNs = clockNs.getAsLong();
             Standing standing = standing(validator);
@@ -147,28 +159,27 @@ public final class Reputation {
         }
     }
 
-    synchronized void pardon(int validator) {
+    void pardon(int validator) {
         if (shunned.has(validator)) {
             shunned = shunned.without(validator);
             standing(validator).waitNs = 0;
         }
     }
 
-    /** A shunned validator that the caller, and nobody else, should now probe. */
+    /** A shunned validator that the caller should now probe. */
     Optional<Integer> dueForProbe() {
-        if (shunned.size() == 0) {
-            return Optional.empty();
-        }
-        synchronized (this) {
-            long nowNs = clockNs.getAsLong();
-            for (int validator = 1; validator <= validators(); validator++) {
-                if (shunned.has(validator) && nowNs - standing(validator).probeAtNs >= 0) {
-                    putOffProbe(standing(validator), nowNs);
-                    return Optional.of(validator);
-                }
+        for (int validator = 1; shunned.size() > 0 && validator <= validators(); validator++) {
+            if (shunned.has(validator) && clockNs.getAsLong() - standing(validator).probeAtNs >= 0) {
+                putOffProbe(standing(validator), clockNs.getAsLong());
+                return Optional.of(validator);
             }
-            return Optional.empty();
         }
+        return Optional.empty();
+    }
+
+    private void fadeCredit(long nowNs) {
+        credit *= Math.exp((creditAtNs - nowNs) / CREDIT_LIFE_NS);
+        creditAtNs = nowNs;
     }
 
     private static void putOffProbe(Standing standing, long nowNs) {
@@ -178,12 +189,15 @@ public final class Reputation {
 
     /** The lower median, so that a slow validator, alone or one of two, cannot teach a client to wait for it. */
     private long medianWaitNs() {
-        long[] waits = Arrays.stream(standings)
-                .mapToLong(standing -> standing.waitNs)
-                .filter(waitNs -> waitNs > 0)
-                .sorted()
-                .toArray();
-        return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+        long[] waits = new long[standings.length];
+        int known = 0;
+        for (Standing standing : standings) {
+            if (standing.waitNs > 0) {
+                waits[known++] = standing.waitNs;
+            }
+        }
+        Arrays.sort(waits, 0, known);
+        return waits[Math.max(0, known - 1) / 2];
     }
 
     private Standing standing(int validator) {

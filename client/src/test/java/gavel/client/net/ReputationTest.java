@@ -43,7 +43,14 @@ class ReputationTest {
     }
 
     @Test
-    void theShunnedAreProbedByOneClientAndEverLessOften() {
+    void aQuietMorningBuysNoHedgesForTheRush() {
+        reputation.served(1, nowNs, 1000);
+        nowNs += 20_000 * MS;
+        assertThat(reputation.affordHedge(1)).isFalse();
+    }
+
+    @Test
+    void theShunnedAreProbedEverLessOften() {
         reputation.shun(5);
         assertThat(reputation.dueForProbe()).isEmpty();
         nowNs += 500 * MS;

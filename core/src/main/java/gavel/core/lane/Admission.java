@@ -28,6 +28,7 @@ final class Admission {
     private final BooleanSupplier open;
     private final IntToLongFunction heldCents;
     private final Triage triage;
+    private final Lookout lookout;
     private final Map<Intake.Kind, Intake> intakes = new EnumMap<>(Intake.Kind.class);
 
     /** @param heldCents what an account has put down in all unsettled auctions, as this process sees it */
@@ -48,6 +49,7 @@ final class Admission {
         this.open = open;
         this.heldCents = heldCents;
         this.triage = new Triage(self.host());
+        this.lookout = new Lookout(self, lane);
         for (Intake.Kind kind : Intake.Kind.values()) {
             intakes.put(kind, new Intake(self, auction.get().id(), kind, pace, this::admit));
         }
@@ -65,16 +67,26 @@ final class Admission {
             return;
         }
         Bidders bidders = auction.get().bidders();
+        Optional<Reason> obstacle = obstacle(false);
+        List<Intake.Arrival> arrivals = new ArrayList<>(entries.count());
         for (int i = 0; i < entries.count(); i++) {
             int account = bidders.number(entries.key(i));
-            Optional<Reason> objection = objection(bidders, account, entries.lot(i));
+            Optional<Reason> objection =
+                    objection(bidders, account, entries.lot(i)).or(() -> obstacle);
             if (objection.isPresent()) {
                 request.seat(i).refuse(objection.get());
             } else {
                 Intake.Kind kind = triage.sort(connection, account);
-                Intake.Arrival arrival =
-                        new Intake.Arrival(entries.only(i), account, connection, kind, request.seat(i));
-                Objects.requireNonNull(intakes.get(kind)).add(arrival);
+                arrivals.add(new Intake.Arrival(entries.only(i), account, connection, kind, request.seat(i)));
+            }
+        }
+        // A request is answered whole, so others' entries in it would wait as long as a suspect's.
+        boolean mixed = arrivals.stream().anyMatch(arrival -> arrival.kind() != Intake.Kind.SUSPECT);
+        for (Intake.Arrival arrival : arrivals) {
+            if (mixed && arrival.kind() == Intake.Kind.SUSPECT) {
+                arrival.seat().refuse(Reason.BUSY);
+            } else {
+                Objects.requireNonNull(intakes.get(arrival.kind())).add(arrival);
             }
         }
         intakes.values().forEach(Intake::advance);
@@ -88,10 +100,13 @@ final class Admission {
         if (account < 0) {
             return Optional.of(Reason.UNKNOWN_ACCOUNT);
         }
-        if (bidders.shard(account) != self.shard()) {
-            return Optional.of(Reason.WRONG_SHARD);
-        }
-        return self.liveness().hasQuorum() ? lane.obstacle(false) : Optional.of(Reason.NO_QUORUM);
+        return bidders.shard(account) == self.shard() ? Optional.empty() : Optional.of(Reason.WRONG_SHARD);
+    }
+
+    /** Why this process should take no more for now. */
+    private Optional<Reason> obstacle(boolean inBulk) {
+        boolean reachesQuorum = self.liveness().hasQuorum() && !lookout.isCutOff();
+        return reachesQuorum ? lane.obstacle(inBulk) : Optional.of(Reason.NO_QUORUM);
     }
 
     private void admit(List<Intake.Verdict> verdicts) {
@@ -112,12 +127,13 @@ final class Admission {
         }
         receipts.answer(repeats, Request.Seat::pending);
         lane.advance();
+        lookout.watch();
     }
 
     private void admit(Intake.Arrival arrival, Digest slot) {
         boolean inBulk = arrival.kind() != Intake.Kind.ORDINARY;
         Optional<Reason> refusal = open.getAsBoolean()
-                ? lane.obstacle(inBulk).or(() -> book.counts(slot) ? Optional.empty() : overreach(arrival))
+                ? obstacle(inBulk).or(() -> book.counts(slot) ? Optional.empty() : overreach(arrival))
                 : Optional.of(Reason.CLOSED);
         if (refusal.isPresent()) {
             arrival.seat().refuse(refusal.get());

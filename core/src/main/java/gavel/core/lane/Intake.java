@@ -2,22 +2,18 @@ package gavel.core.lane;
 
 import gavel.core.Host;
 import gavel.core.Self;
-import gavel.crypto.sign.SignatureBatch;
-import gavel.crypto.tdh2.Ciphertext;
-import gavel.crypto.tdh2.Tdh2;
-import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Labels;
+import gavel.protocol.bid.Scrutiny;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One queue of entries that wait for their signatures and proofs to be checked, and the jobs that check them. */
 final class Intake {
@@ -54,7 +50,7 @@ final class Intake {
 
     private final Self self;
     private final Pace pace;
-    private final Digest auction;
+    private final Scrutiny scrutiny;
     private final Kind kind;
     private final Consumer<List<Verdict>> onChecked;
     private final Queue<Arrival> waiting = new ArrayDeque<>();
@@ -63,7 +59,7 @@ final class Intake {
 
     Intake(Self self, Digest auction, Kind kind, Pace pace, Consumer<List<Verdict>> onChecked) {
         this.self = self;
-        this.auction = auction;
+        this.scrutiny = new Scrutiny(self.cluster().key(), auction, self.shard());
         this.kind = kind;
         this.pace = pace;
         this.onChecked = onChecked;
@@ -89,9 +85,7 @@ final class Intake {
 
     private void start(List<Arrival> arrivals) {
         jobs++;
-        ThresholdKey key = self.cluster().key();
-        int shard = self.shard();
-        self.host().work(kind.priority, () -> check(key, auction, shard, arrivals), verdicts -> {
+        self.host().work(kind.priority, () -> check(scrutiny, arrivals), verdicts -> {
             jobs--;
             onChecked.accept(verdicts);
             advance();
@@ -105,31 +99,12 @@ final class Intake {
         }
     }
 
-    private static List<Verdict> check(ThresholdKey key, Digest auction, int shard, List<Arrival> arrivals) {
-        List<Digest> slots = new ArrayList<>();
-        SignatureBatch signatures = new SignatureBatch();
-        for (Arrival arrival : arrivals) {
-            slots.add(arrival.entry().slot(auction, shard, 0));
-            arrival.entry().addSignature(signatures, slots.getLast(), 0);
-        }
-        BitSet signed = signatures.verify();
-        List<Digest> labels = new ArrayList<>();
-        List<Ciphertext> ciphertexts = new ArrayList<>();
-        signed.stream().filter(i -> !arrivals.get(i).entry().isWithdrawal(0)).forEach(i -> {
-            labels.add(Labels.bid(slots.get(i)));
-            ciphertexts.add(arrivals.get(i).entry().ciphertext(0));
-        });
-        BitSet proved = Tdh2.check(key, labels, ciphertexts).valid();
-        List<Verdict> verdicts = new ArrayList<>();
-        for (int i = 0, bid = 0; i < arrivals.size(); i++) {
-            Optional<Reason> flaw = Optional.empty();
-            if (!signed.get(i)) {
-                flaw = Optional.of(Reason.BAD_SIGNATURE);
-            } else if (!arrivals.get(i).entry().isWithdrawal(0) && !proved.get(bid++)) {
-                flaw = Optional.of(Reason.BAD_PROOF);
-            }
-            verdicts.add(new Verdict(arrivals.get(i), slots.get(i), flaw));
-        }
-        return verdicts;
+    private static List<Verdict> check(Scrutiny scrutiny, List<Arrival> arrivals) {
+        List<Scrutiny.Finding> findings =
+                scrutiny.of(Entries.concat(arrivals.stream().map(Arrival::entry).toList()));
+        return IntStream.range(0, arrivals.size())
+                .mapToObj(i -> new Verdict(
+                        arrivals.get(i), findings.get(i).slot(), findings.get(i).flaw()))
+                .toList();
     }
 }

@@ -18,9 +18,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ final class OwnLane {
     private final Book book;
     private final Pace pace;
     private final LaneId id;
-    private final Map<Digest, Waiting> unanswered = new LinkedHashMap<>();
+    private final SequencedMap<Digest, Waiting> unanswered = new LinkedHashMap<>();
     private final Queue<Waiting> ordinary = new ArrayDeque<>();
     private final Queue<Waiting> bulk = new ArrayDeque<>();
     private @Nullable Round voting;
@@ -200,13 +200,28 @@ final class OwnLane {
         }
     }
 
+    /** Whether the newest entry has a request that waits for its answer. */
+    boolean hasClients() {
+        return !unanswered.isEmpty()
+                && !unanswered.lastEntry().getValue().seats().isEmpty();
+    }
+
+    /** How long the batch that is out for votes has been, or 0. */
+    long roundAgeNs() {
+        return voting == null ? 0 : self.host().monotonicNs() - voting.startNs();
+    }
+
+    long lastRoundNs() {
+        return lastRoundNs;
+    }
+
     private boolean hasWork() {
         boolean owesReceipts = certified != null && !certified.members().isEmpty();
         return owesReceipts || !ordinary.isEmpty() || !bulk.isEmpty();
     }
 
     private boolean isStalled() {
-        return voting != null && self.host().monotonicNs() - voting.startNs() >= STALLED_NS;
+        return roundAgeNs() >= STALLED_NS;
     }
 
     private void propose() {

@@ -4,6 +4,7 @@ import static gavel.core.lane.Bench.ACCOUNT;
 import static gavel.core.lane.Bench.AUCTION;
 import static gavel.core.lane.Bench.CLUSTER;
 import static gavel.core.lane.Bench.FUNDS;
+import static gavel.core.lane.Bench.OTHER;
 import static gavel.core.lane.Bench.SEALER;
 import static gavel.core.lane.Bench.after;
 import static gavel.core.lane.Bench.bid;
@@ -21,6 +22,7 @@ import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -158,6 +160,37 @@ class AdmissionTest {
         bench.host.runMs(1_500);
         assertThat(replies.getFirst().answers()).containsExactly(new Answers.Pending());
         assertRefused(bid(1), Reason.BUSY);
+    }
+
+    @Test
+    void aValidatorThatIsCutOffSaysSoLongBeforeHeartbeatsWouldShowIt() {
+        List<Answers> replies = bench.submit(bid(1));
+        bench.host.runMs(200);
+        assertThat(replies.getFirst().answers()).containsExactly(new Answers.Pending());
+        assertThat(bench.submitUnheard(bid(1)).getFirst().answers()).containsExactly(Request.refusal(Reason.NO_QUORUM));
+    }
+
+    @Test
+    void aSlowLaneKeepsItsClientsWhileNoQuorumCanDoWithoutThoseItHears() {
+        List<Answers> replies = bench.submit(bid(1));
+        for (int i = 0; i < 10; i++) {
+            bench.self.liveness().heard(2);
+            bench.host.runMs(50);
+        }
+        assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void aSuspectsEntryDoesNotHoldUpTheOthersInItsRequest() {
+        byte[] forged = bid(1).bytes();
+        forged[Entries.SIGNATURE_AT + 40] ^= 1;
+        bench.submit(Entries.concat(Collections.nCopies(20, new Entries(forged))));
+        List<Answers> replies =
+                bench.submit(Entries.concat(List.of(new Entries(forged), bid(OTHER, 0, 0, Optional.empty()))));
+        bench.round();
+        bench.round();
+        assertThat(replies.getFirst().answers().getFirst()).isEqualTo(Request.refusal(Reason.BUSY));
+        assertThat(replies.getFirst().answers().getLast()).isInstanceOf(Answers.Acknowledged.class);
     }
 
     @Test

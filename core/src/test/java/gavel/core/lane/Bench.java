@@ -37,6 +37,7 @@ final class Bench {
     static final Digest AUCTION = LISTING.id(CLUSTER);
     static final Sealer SEALER = new Sealer(CLUSTER, AUCTION);
     static final Sealer.Bidder ACCOUNT = new Sealer.Bidder(SigningKey.generate(new Random(7)), 0);
+    static final Sealer.Bidder OTHER = new Sealer.Bidder(SigningKey.generate(new Random(9)), 0);
     static final LaneId LANE = new LaneId(2, 1);
     static final long FUNDS = 1_000;
 
@@ -55,8 +56,9 @@ final class Bench {
         self.activate();
         Ledger ledger = new Ledger(CLUSTER);
         for (Instruction instruction : List.of(
-                new Instruction.Enrol(
-                        List.of(new Instruction.Enrolment("a", ACCOUNT.key().verifyingKey(), Optional.empty()))),
+                new Instruction.Enrol(List.of(
+                        new Instruction.Enrolment("a", ACCOUNT.key().verifyingKey(), Optional.empty()),
+                        new Instruction.Enrolment("b", OTHER.key().verifyingKey(), Optional.empty()))),
                 new Instruction.Credit("c", List.of(new Instruction.Transfer("a", new Money(FUNDS)))),
                 new Instruction.ListAuction(LISTING, SEALER.reserves(List.of(Money.ZERO), RANDOM)))) {
             ledger.apply(List.of(Order.sign(CLUSTER, ALL.exchange(), 1, instruction)));

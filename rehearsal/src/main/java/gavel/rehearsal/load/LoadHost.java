@@ -52,8 +52,11 @@ public final class LoadHost implements AutoCloseable {
         this.count = count;
         share = Slicer.share(workload, cluster, index, count);
         int cores = Runtime.getRuntime().availableProcessors();
-        int threads =
-                ownConnections ? cores : Math.clamp(share.slice().bids().size() / 100_000, 1, Math.max(1, cores / 4));
+        // More event loops than the load needs only wake more often, for one bid each.
+        int bids = share.slice().bids().size();
+        int threads = ownConnections
+                ? Math.min(cores, 1 + Math.ceilDiv(bids, 60_000))
+                : Math.clamp(bids / 100_000, 1, Math.max(1, cores / 4));
         network = new Network(cluster, threads);
         List<Client> shared = IntStream.range(0, ownConnections ? 0 : threads)
                 .mapToObj(_ -> network.client(cluster.size()))

@@ -5,14 +5,13 @@ import gavel.client.Fate;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Rank;
-import gavel.protocol.lane.Receipt;
 import gavel.rehearsal.files.Words;
 import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.workload.BidRow;
 import gavel.wire.Digest;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,6 +24,15 @@ import org.jspecify.annotations.Nullable;
 /** Sends each row at its time, whatever has become of earlier ones, and notes the answers. */
 final class Replay {
     private static final long RESEND_AFTER_MS = 500;
+    private static final int LONGEST_RUN = 1024;
+
+    /** All that is kept of a fate while the day runs. A receipt is large, and making its row takes time. */
+    private record Outcome(
+            long atUs, @Nullable Rank rank, @Nullable Reason refusal) {
+        static Outcome of(Fate fate, long atUs) {
+            return new Outcome(atUs, fate.rank().orElse(null), fate instanceof Fate.Refused(Reason why) ? why : null);
+        }
+    }
 
     private final List<BidRow> bids;
     private final SealedRows sealed;
@@ -32,7 +40,7 @@ final class Replay {
     private final int validators;
     private final DayClock clock;
     private final long[] sentUs;
-    private final AtomicReferenceArray<@Nullable HistoryRow> answered;
+    private final AtomicReferenceArray<@Nullable Outcome> answered;
     private final CountDownLatch unanswered;
 
     Replay(
@@ -53,55 +61,68 @@ final class Replay {
 
     /** Returns once every row has its answer, or at {@code endsMs}. */
     List<HistoryRow> run(long endsMs) throws InterruptedException {
-        for (int i = 0; i < bids.size() && bids.get(i).atMs() <= endsMs; i++) {
-            clock.sleepUntilMs(bids.get(i).atMs());
-            send(i);
+        for (int from = 0, to; from < bids.size() && bids.get(from).atMs() <= endsMs; from = to) {
+            to = endOfRun(from);
+            clock.sleepUntilMs(bids.get(from).atMs());
+            send(from, to);
         }
         var _ = unanswered.await(endsMs - clock.nowMs(), TimeUnit.MILLISECONDS);
-        return IntStream.range(0, bids.size())
-                .mapToObj(i -> Objects.requireNonNullElseGet(answered.get(i), () -> row(i, new Fate.Unknown())))
-                .toList();
+        return IntStream.range(0, bids.size()).parallel().mapToObj(this::row).toList();
     }
 
-    private void send(int position) {
-        BidRow bid = bids.get(position);
-        Entries entry = sealed.entry(position);
-        Bidding bidding = biddingOfAccount.apply(bid.account());
-        sentUs[position] = clock.nowUs();
-        var _ = bidding.send(entry).getFirst().thenAccept(fate -> {
-            answered.set(position, row(position, fate));
-            unanswered.countDown();
-        });
-        if (bid.flaw() == BidRow.Flaw.RESEND) {
-            int first = 1 + ThreadLocalRandom.current().nextInt(validators);
-            var _ = bidding.post(first, entry);
-            CompletableFuture.delayedExecutor(RESEND_AFTER_MS, TimeUnit.MILLISECONDS, Runnable::run)
-                    .execute(() -> {
-                        var _ = bidding.post(first % validators + 1, entry);
-                    });
+    /** What one account sends in one instant, it sends in one call. */
+    private int endOfRun(int from) {
+        BidRow first = bids.get(from);
+        int to = from + 1;
+        while (to < Math.min(bids.size(), from + LONGEST_RUN)
+                && bids.get(to).account() == first.account()
+                && bids.get(to).atMs() == first.atMs()) {
+            to++;
+        }
+        return to;
+    }
+
+    private void send(int from, int to) {
+        Bidding bidding = biddingOfAccount.apply(bids.get(from).account());
+        Entries entries = to - from == 1
+                ? sealed.entry(from)
+                : Entries.concat(
+                        IntStream.range(from, to).mapToObj(sealed::entry).toList());
+        Arrays.fill(sentUs, from, to, clock.nowUs());
+        List<CompletableFuture<Fate>> fates = bidding.send(entries);
+        for (int i = from; i < to; i++) {
+            int position = i;
+            var _ = fates.get(i - from).thenAccept(fate -> {
+                answered.set(position, Outcome.of(fate, clock.nowUs()));
+                unanswered.countDown();
+            });
+            if (bids.get(i).flaw() == BidRow.Flaw.RESEND) {
+                resend(bidding, sealed.entry(i));
+            }
         }
     }
 
-    private HistoryRow row(int position, Fate fate) {
-        long nowUs = clock.nowUs();
+    private void resend(Bidding bidding, Entries entry) {
+        int first = 1 + ThreadLocalRandom.current().nextInt(validators);
+        var _ = bidding.post(first, entry);
+        CompletableFuture.delayedExecutor(RESEND_AFTER_MS, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> {
+                    var _ = bidding.post(first % validators + 1, entry);
+                });
+    }
+
+    private HistoryRow row(int position) {
         int row = bids.get(position).row();
         Digest slot = sealed.slot(position);
-        return switch (fate) {
-            case Fate.Acknowledged(Receipt receipt) -> {
-                Rank rank = receipt.rank();
-                yield new HistoryRow(
-                        row,
-                        slot,
-                        sentUs[position],
-                        nowUs,
-                        Answer.ACKNOWLEDGED,
-                        "",
-                        clock.stampUs(rank.stampNs()),
-                        rank.toString());
-            }
-            case Fate.Refused(Reason reason) ->
-                new HistoryRow(row, slot, sentUs[position], nowUs, Answer.REFUSED, Words.of(reason), 0, "");
-            default -> new HistoryRow(row, slot, sentUs[position], 0, Answer.UNKNOWN, "", 0, "");
+        long sent = sentUs[position];
+        return switch (answered.get(position)) {
+            case Outcome(long atUs, Rank rank, var _)
+            when rank != null ->
+                new HistoryRow(
+                        row, slot, sent, atUs, Answer.ACKNOWLEDGED, "", clock.stampUs(rank.stampNs()), rank.toString());
+            case Outcome(long atUs, var _, Reason reason)
+            when reason != null -> new HistoryRow(row, slot, sent, atUs, Answer.REFUSED, Words.of(reason), 0, "");
+            case null, default -> new HistoryRow(row, slot, sent, 0, Answer.UNKNOWN, "", 0, "");
         };
     }
 }
