@@ -298,11 +298,13 @@ public final class Reader {
 
     private void pollResult(int validator, Digest auction, CompletableFuture<CertifiedResult> result) {
         if (!result.isDone()) {
-            var _ = client.call(validator, 0, Call.get(Urls.result(auction) + WAIT))
-                    .thenAcceptAsync(reply -> result.complete(result(auction, reply)))
-                    .whenCompleteAsync(
-                            (_, _) -> pollResult(validator, auction, result),
-                            CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS));
+            // The pause runs beside the poll, so a poll that took its time is renewed at once.
+            CompletableFuture<Boolean> pause =
+                    new CompletableFuture<Boolean>().completeOnTimeout(true, RETRY_MS, TimeUnit.MILLISECONDS);
+            CompletableFuture<Void> poll = client.call(validator, 0, Call.get(Urls.result(auction) + WAIT))
+                    .thenAcceptAsync(reply -> result.complete(result(auction, reply)));
+            var _ = CompletableFuture.allOf(poll, pause)
+                    .whenCompleteAsync((_, _) -> pollResult(validator, auction, result));
         }
     }
 

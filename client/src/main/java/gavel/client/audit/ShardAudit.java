@@ -7,6 +7,7 @@ import gavel.protocol.lane.Tip;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.Standings;
 import gavel.protocol.tally.Tally;
@@ -108,15 +109,16 @@ final class ShardAudit {
     }
 
     private Revealed reveal(List<CheckedBatch> cut, Map<LaneId, long[]> amounts) {
-        Standings standings = new Standings(cut, day.auction().bidders(), shard, new SecureRandom().nextLong());
-        Paging paging = new Paging(standings, day.result().lots().size());
+        Register register = new Register(day.result().lots().size(), new SecureRandom().nextLong()).add(cut);
+        Paging paging = new Paging(new Standings(register, day.auction().bidders(), shard));
         int parts = Runtime.getRuntime().availableProcessors();
-        List<Paging.Encoded> pages = IntStream.range(0, parts)
-                .parallel()
-                .mapToObj(part -> paging.encode(part, parts))
-                .flatMap(List::stream)
-                .toList();
-        return new Revealed(day.id(), paging, pages, lane -> Objects.requireNonNull(amounts.get(lane)));
+        return new Revealed(
+                day.id(),
+                IntStream.range(0, parts)
+                        .parallel()
+                        .mapToObj(part ->
+                                paging.hash(part, parts).open(lane -> Objects.requireNonNull(amounts.get(lane))))
+                        .toList());
     }
 
     /** Returns the true rows. Equal roots mean equal rows, so they are compared one by one only to name a fault. */

@@ -68,8 +68,12 @@ final class Courier {
             // The other shards' tallies queue on one network card. While they keep coming, none is overdue.
             long dueNs = self.host().monotonicNs() + PATIENCE_NS;
             requests.values().forEach(request -> request.dueNs = dueNs);
+            TallyMessage holds = new TallyMessage.Holds(auction, List.of(item));
             if (self.shard() != 0) {
-                self.send(ownFirst(), new TallyMessage.Holds(auction, List.of(item)));
+                self.send(ownFirst(), holds);
+            } else if (item.equals(Item.RESULT)) {
+                // A peer that is still opening cannot count the votes, and its readers need not wait for it.
+                self.broadcast(holds);
             }
             onHeld.run();
         }

@@ -5,39 +5,67 @@ import gavel.core.Host;
 import gavel.core.Self;
 import gavel.core.lane.FirmLanes;
 import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.tally.DryRun;
+import gavel.protocol.tally.HashedPages;
 import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.Standings;
-import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the rules on workers. Ranking, funds and the hashing of rows need only the cut and the close entry, so they run
- * beside the opening, and little is left to do when the amounts arrive.
+ * Runs the rules on workers, each as early as it can be.
+ *
+ * <ol>
+ *   <li>During bidding, firm batches go into the {@link Register}, one job at a time.
+ *   <li>From the close entry, beside the opening, the cut is ranked and judged and its pages are hashed.
+ *   <li>The amounts then only have to be hashed and compared.
+ * </ol>
  */
 final class Revealing {
+    private static final int ENTRIES_PER_JOB = 2_048;
+
+    /** The first dry run loads the classes, and the later ones give the compiler enough to go on. */
+    private static final int DRY_RUN_GROWTH = 3;
+
+    private static final int MAX_DRY_RUN_ENTRIES = 100_000;
+
+    /** So close to the close, it and its compiling would only take the processors from bids. */
+    private static final long NO_DRY_RUN_NS = Duration.ofSeconds(3).toNanos();
+
     private final Self self;
     private final Auction auction;
     private final FirmLanes lanes;
     private final Supplier<Optional<Opened>> opened;
     private final BiConsumer<Revealed, Opened> then;
 
-    private record Prepared(Paging paging, List<Paging.Encoded> pages) {}
+    /** How many of each lane's batches have been given to the register. */
+    private final Map<LaneId, Integer> filed = new HashMap<>();
 
-    private boolean started;
+    private int filedEntries;
+    private int dryRunEntries;
 
-    /** Set from the end of the preparation until the amounts arrive. */
-    private @Nullable Prepared waiting;
+    /** Absent while a job has it, and for good once the cut is being ranked. */
+    private @Nullable Register register;
+
+    /** Set from the end of the hashing until the amounts arrive. */
+    private @Nullable List<HashedPages> waiting;
 
     Revealing(
             Self self,
@@ -50,57 +78,102 @@ final class Revealing {
         this.lanes = lanes;
         this.opened = opened;
         this.then = then;
+        this.register = new Register(
+                auction.listing().lots().size(), self.host().random().nextLong());
     }
 
     void advance() {
-        if (!started && auction.closeEntry().isPresent() && lanes.complete()) {
-            started = true;
-            self.closeTimes().reach(auction.listing(), Step.BATCHES);
-            rank();
+        if (register != null && auction.closeEntry().isPresent() && lanes.complete()) {
+            rank(register);
+        } else if (register != null && firmEntries() - filedEntries > Math.min(filedEntries, ENTRIES_PER_JOB)) {
+            file(register);
         }
-        Prepared prepared = waiting;
-        if (prepared != null) {
-            opened.get().ifPresent(amounts -> reveal(prepared, amounts));
+        List<HashedPages> pages = waiting;
+        if (pages != null) {
+            opened.get().ifPresent(amounts -> reveal(pages, amounts));
         }
     }
 
-    private void rank() {
-        List<CheckedBatch> cut = lanes.lanes().stream()
-                .flatMap(lane -> lanes.firm(lane).stream())
-                .toList();
+    private int firmEntries() {
+        return lanes.lanes().stream().map(lanes::firm).mapToInt(Opened::length).sum();
+    }
+
+    /** The batches that are not filed yet, after each lane's latest that is, which the cut may have restamped. */
+    private List<CheckedBatch> takeUnfiled() {
+        List<CheckedBatch> batches = new ArrayList<>();
+        for (LaneId lane : lanes.lanes()) {
+            List<CheckedBatch> firm = lanes.firm(lane);
+            batches.addAll(firm.subList(Math.max(0, filed.getOrDefault(lane, 0) - 1), firm.size()));
+            filed.put(lane, firm.size());
+        }
+        filedEntries = firmEntries();
+        return batches;
+    }
+
+    private void file(Register taken) {
+        register = null;
+        List<CheckedBatch> batches = takeUnfiled();
+        Optional<Bidders> dryRun = takeDryRun() ? Optional.of(auction.bidders().frozen()) : Optional.empty();
+        // Not in the background: the close would find this job behind the share work, with the register in it.
+        work(
+                () -> {
+                    taken.add(batches);
+                    dryRun.ifPresent(bidders -> DryRun.of(auction.listing(), taken, bidders, self.shard()));
+                    return taken;
+                },
+                returned -> {
+                    register = returned;
+                    advance();
+                });
+    }
+
+    private boolean takeDryRun() {
+        boolean due = filedEntries >= DRY_RUN_GROWTH * dryRunEntries
+                && filedEntries <= MAX_DRY_RUN_ENTRIES
+                && self.host().wallNs() < auction.listing().closeNs() - NO_DRY_RUN_NS;
+        if (due) {
+            dryRunEntries = filedEntries;
+        }
+        return due;
+    }
+
+    private void rank(Register taken) {
+        register = null;
+        self.closeTimes().reach(auction.listing(), Step.BATCHES);
+        List<CheckedBatch> batches = takeUnfiled();
         Bidders bidders = auction.bidders();
-        int lots = auction.listing().lots().size();
-        long salt = self.host().random().nextLong();
-        self.host()
-                .work(
-                        Host.Priority.NORMAL,
-                        () -> new Paging(new Standings(cut, bidders, self.shard(), salt), lots),
-                        this::encode);
+        work(() -> new Paging(new Standings(taken.add(batches), bidders, self.shard())), this::hash);
     }
 
-    private void encode(Paging paging) {
+    private void hash(Paging paging) {
         int parts = self.host().workers();
-        Map<Integer, List<Paging.Encoded>> done = new TreeMap<>();
+        inParts(parts, part -> paging.hash(part, parts), pages -> {
+            self.closeTimes().reach(auction.listing(), Step.ROWS);
+            waiting = pages;
+            advance();
+        });
+    }
+
+    private void reveal(List<HashedPages> pages, Opened amounts) {
+        waiting = null;
+        inParts(
+                pages.size(),
+                part -> pages.get(part).open(amounts::amounts),
+                runs -> work(() -> new Revealed(auction.id(), runs), revealed -> then.accept(revealed, amounts)));
+    }
+
+    private <T> void inParts(int parts, IntFunction<T> job, Consumer<List<T>> onAll) {
+        Map<Integer, T> done = new TreeMap<>();
         IntStream.range(0, parts)
-                .forEach(part -> self.host().work(Host.Priority.NORMAL, () -> paging.encode(part, parts), pages -> {
-                    done.put(part, pages);
+                .forEach(part -> work(() -> job.apply(part), result -> {
+                    done.put(part, result);
                     if (done.size() == parts) {
-                        self.closeTimes().reach(auction.listing(), Step.ROWS);
-                        waiting = new Prepared(
-                                paging,
-                                done.values().stream().flatMap(List::stream).toList());
-                        advance();
+                        onAll.accept(List.copyOf(done.values()));
                     }
                 }));
     }
 
-    private void reveal(Prepared prepared, Opened amounts) {
-        waiting = null;
-        Digest id = auction.id();
-        self.host()
-                .work(
-                        Host.Priority.NORMAL,
-                        () -> new Revealed(id, prepared.paging(), prepared.pages(), amounts::amounts),
-                        revealed -> then.accept(revealed, amounts));
+    private <T> void work(Supplier<T> job, Consumer<T> onDone) {
+        self.host().work(Host.Priority.NORMAL, job, onDone);
     }
 }

@@ -105,13 +105,16 @@ public final class Tallying {
     }
 
     public void advance() {
-        if (stopped || auction.closeEntry().isEmpty()) {
+        if (stopped) {
+            return;
+        }
+        revealing.advance();
+        if (auction.closeEntry().isEmpty()) {
             return;
         }
         if (begun.add(Step.RETRYING)) {
             self.repeat(RETRY, this::retry);
         }
-        revealing.advance();
         Optional<CertifiedResult> result = auction.result().or(() -> courier.get(Item.RESULT, CertifiedResult.class));
         if (result.isPresent() && begun.add(Step.PUBLISHING)) {
             reach(CloseTimes.Step.RESULT);

@@ -22,6 +22,7 @@ import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.Standings;
@@ -289,8 +290,9 @@ class AuditTest {
 
     /** Has a quorum sign shard 0's rows as made from these batches, with the victim's lane's amounts changed. */
     private void publishFalsely(List<CheckedBatch> batches, Consumer<long[]> change) {
-        Paging paging = new Paging(new Standings(batches, day.auction().bidders(), 0, 1), 2);
-        Revealed rows = new Revealed(days.auction, paging, paging.encode(0, 1), id -> {
+        Paging paging = new Paging(
+                new Standings(new Register(2, 1).add(batches), day.auction().bidders(), 0));
+        Revealed rows = new Revealed(days.auction, List.of(paging.hash(0, 1).open(id -> {
             List<CheckedBatch> own = batches.stream()
                     .filter(batch -> batch.batch().header().lane().equals(id))
                     .toList();
@@ -301,7 +303,7 @@ class AuditTest {
                 change.accept(amounts);
             }
             return amounts;
-        });
+        })));
         export.write(
                 Export.rows(0),
                 IntStream.range(0, rows.leaves()).mapToObj(rows::page).toList());

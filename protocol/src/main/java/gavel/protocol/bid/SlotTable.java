@@ -45,6 +45,11 @@ public final class SlotTable {
 
     /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
     public int add(Digest slot) {
+        return add(slot, size);
+    }
+
+    /** The same for a caller that does the numbering. A new slot gets {@code number}, which must be unused. */
+    public int add(Digest slot, int number) {
         long hash = hash(slot);
         int which = partOf(hash);
         long[] part = parts[which];
@@ -52,8 +57,8 @@ public final class SlotTable {
         if (part[at] != 0) {
             return (int) part[at] - 1;
         }
-        int number = size++;
-        if (number >> PAGE_BITS == pages.size()) {
+        size++;
+        while (number >> PAGE_BITS >= pages.size()) {
             pages.add(new long[stride << PAGE_BITS]);
         }
         long[] words = {slot.w0(), slot.w1(), slot.w2(), slot.w3()};

@@ -4,10 +4,15 @@ import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Digest;
 import java.util.Comparator;
+import java.util.Optional;
 
 /** A valid bid: well signed, funded, not withdrawn, and opened to an amount within its deposit. */
 public record Offer(Digest slot, String account, Money amount, Rank rank) {
     /** The higher amount wins, and of equal amounts the earlier acknowledgment. */
     public static final Comparator<Offer> BEST_FIRST =
             Comparator.comparing(Offer::amount, Comparator.reverseOrder()).thenComparing(Offer::rank);
+
+    static Optional<Offer> better(Optional<Offer> one, Optional<Offer> other) {
+        return other.isEmpty() || (one.isPresent() && BEST_FIRST.compare(one.get(), other.get()) < 0) ? one : other;
+    }
 }

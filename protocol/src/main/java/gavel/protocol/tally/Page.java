@@ -42,7 +42,11 @@ public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) 
     }
 
     static Digest digest(byte[] encoded) {
-        return ROWS_DOMAIN.hashRaw(encoded, 0, encoded.length);
+        return digest(encoded, encoded.length);
+    }
+
+    static Digest digest(byte[] encoded, int length) {
+        return ROWS_DOMAIN.hashRaw(encoded, 0, length);
     }
 
     static Digest leaf(Digest page, byte[] amounts) {

@@ -1,61 +1,39 @@
 package gavel.protocol.tally;
 
-import gavel.wire.Digest;
-import gavel.wire.Wire;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
-/** One shard's rows, grouped by lot and cut into pages. A page's <em>leaf</em> is its place among all. Immutable. */
+/**
+ * One shard's rows, grouped by lot and cut into pages. A page's <em>leaf</em> is its place among all pages, and a
+ * <em>row</em> is a slot's place among all rows. Immutable.
+ */
 public final class Paging {
-    /** A page as {@link Wire} encodes it, and its hash. */
-    public record Encoded(byte[] bytes, Digest digest) {}
-
-    /** No row comes near 256 bytes, whatever its account's name. */
-    private static final int MAX_PAGE_BYTES = Page.ROWS * 256;
-
     private final Standings standings;
 
-    /** The position of each row, lot after lot. */
-    private final int[] positions;
+    /** The slot of each row. */
+    private final int[] slots;
 
     private final int[] firstRows;
     private final int[] firstLeaves;
+    private final RowParts rowParts;
 
-    public Paging(Standings standings, int lots) {
+    public Paging(Standings standings) {
+        Register register = standings.register();
+        int lots = register.lots();
         this.standings = standings;
+        this.slots = new int[register.size()];
         this.firstRows = new int[lots + 1];
         this.firstLeaves = new int[lots + 1];
-        int[] rows = new int[lots];
-        for (int position = 0; position < standings.size(); position++) {
-            if (standings.counts(position)) {
-                rows[standings.lot(position)]++;
-            }
-        }
         for (int lot = 0; lot < lots; lot++) {
-            firstRows[lot + 1] = firstRows[lot] + rows[lot];
-            firstLeaves[lot + 1] = firstLeaves[lot] + Page.count(rows[lot]);
+            firstRows[lot + 1] = firstRows[lot] + register.rows(lot);
+            firstLeaves[lot + 1] = firstLeaves[lot] + Page.count(register.rows(lot));
         }
-        this.positions = new int[firstRows[lots]];
-        int[] next = firstRows.clone();
-        for (int position = 0; position < standings.size(); position++) {
-            if (standings.counts(position)) {
-                positions[next[standings.lot(position)]++] = position;
-            }
-        }
+        group(firstRows.clone());
+        this.rowParts = new RowParts(standings);
     }
 
-    /** Encodes and hashes one of {@code parts} equal runs of the pages. Any number of threads may each do one. */
-    public List<Encoded> encode(int part, int parts) {
-        List<Encoded> pages = new ArrayList<>();
-        byte[] scratch = new byte[MAX_PAGE_BYTES];
-        long end = (part + 1L) * leaves() / parts;
-        for (int leaf = (int) ((long) part * leaves() / parts); leaf < end; leaf++) {
-            byte[] bytes = encode(leaf, scratch);
-            pages.add(new Encoded(bytes, Page.digest(bytes)));
-        }
-        return pages;
+    /** Hashes one of {@code parts} equal runs of the pages. Any number of threads may each do one. */
+    public HashedPages hash(int part, int parts) {
+        return new HashedPages(this, (int) ((long) part * leaves() / parts), (int) ((part + 1L) * leaves() / parts));
     }
 
     Standings standings() {
@@ -83,32 +61,38 @@ public final class Paging {
         return found >= 0 ? found : -found - 2;
     }
 
-    /** The leaf whose page has the row at this position. */
-    int leafOf(int position) {
-        int lot = standings.lot(position);
-        int row = Arrays.binarySearch(positions, firstRows[lot], firstRows[lot + 1], position);
-        return firstLeaves[lot] + (row - firstRows[lot]) / Page.ROWS;
+    /** A page's first row. One past the last leaf, it is the number of rows. */
+    int firstRow(int leaf) {
+        int lot = lotOf(leaf);
+        return firstRows[lot] + (leaf - firstLeaves[lot]) * Page.ROWS;
     }
 
-    /** The positions of a page's rows. */
-    int[] positions(int leaf) {
-        int lot = lotOf(leaf);
-        int from = firstRows[lot] + (leaf - firstLeaves[lot]) * Page.ROWS;
-        return Arrays.copyOfRange(positions, from, Math.min(from + Page.ROWS, firstRows[lot + 1]));
+    int slot(int row) {
+        return slots[row];
     }
 
-    private byte[] encode(int leaf, byte[] scratch) {
-        ByteBuffer out = ByteBuffer.wrap(scratch);
-        int lot = lotOf(leaf);
-        int[] rows = positions(leaf);
-        out.putInt(standings.shard())
-                .putInt(lot)
-                .putInt(leaf - firstLeaves[lot])
-                .putInt(rows(lot))
-                .putInt(rows.length);
-        for (int position : rows) {
-            standings.encodeRow(position, out);
+    RowParts rowParts() {
+        return rowParts;
+    }
+
+    /** The leaf whose page has this slot's row. */
+    int leafOf(int slot) {
+        int lot = standings.register().lot(slot);
+        int low = firstRows[lot];
+        for (int high = firstRows[lot + 1] - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (standings.ranksBefore(slots[middle], slot)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
         }
-        return Arrays.copyOf(scratch, out.position());
+        return firstLeaves[lot] + (low - firstRows[lot]) / Page.ROWS;
+    }
+
+    private void group(int[] nextRows) {
+        for (int slot : standings.ranked()) {
+            slots[nextRows[standings.register().lot(slot)]++] = slot;
+        }
     }
 }

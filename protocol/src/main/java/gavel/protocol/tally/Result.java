@@ -48,15 +48,14 @@ public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots
     }
 
     private static LotResult merge(String name, Optional<Money> reserve, List<Tally> tallies, int lot) {
-        List<Offer> offers = new ArrayList<>();
+        Optional<Offer> best = Optional.empty();
         int rows = 0;
         for (Tally tally : tallies) {
             rows += tally.lots().get(lot).rows();
-            tally.lots().get(lot).best().ifPresent(offers::add);
+            best = Offer.better(best, tally.lots().get(lot).best());
         }
-        Optional<Offer> winner = offers.stream()
-                .min(Offer.BEST_FIRST)
-                .filter(best -> reserve.isPresent() && best.amount().compareTo(reserve.get()) >= 0);
+        Optional<Offer> winner =
+                best.filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);
         return new LotResult(name, reserve, rows, winner);
     }
 }

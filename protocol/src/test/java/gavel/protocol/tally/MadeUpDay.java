@@ -151,21 +151,20 @@ final class MadeUpDay {
     }
 
     Revealed reveal(int shard, Shard cut, int parts) {
-        Paging paging = new Paging(
-                new Standings(cut.batches(), auction.bidders(), shard, 7),
-                auction.listing().lots().size());
-        List<Paging.Encoded> pages = IntStream.range(0, parts)
-                .boxed()
-                .flatMap(part -> paging.encode(part, parts).stream())
-                .toList();
-        return new Revealed(auction.id(), paging, pages, cut.amounts()::get);
+        Register register = new Register(auction.listing().lots().size(), 7).add(cut.batches());
+        Paging paging = new Paging(new Standings(register, auction.bidders(), shard));
+        return new Revealed(
+                auction.id(),
+                IntStream.range(0, parts)
+                        .mapToObj(part -> paging.hash(part, parts).open(cut.amounts()::get))
+                        .toList());
     }
 
     private static VerifyingKey key(int account) {
         return VerifyingKey.fromBytes(slot(new SplittableRandom(account)).bytes());
     }
 
-    private static CheckedBatch batch(BatchHeader header, long stampNs, List<Entry> run) {
+    static CheckedBatch batch(BatchHeader header, long stampNs, List<Entry> run) {
         ByteBuffer bytes = ByteBuffer.allocate(run.size() * Entries.SIZE);
         byte[] slots = new byte[run.size() * Digest.SIZE];
         BitSet signed = new BitSet();

@@ -2,6 +2,9 @@ package gavel.protocol.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.tally.MadeUpDay.Entry;
 import gavel.protocol.tally.MadeUpDay.Ranked;
@@ -95,6 +98,24 @@ class RulesTest {
     }
 
     @Test
+    void aLastBatchThatTheCutRestampsRanksByItsNewStamp() {
+        CheckedBatch first = alone(bid(4, 50, 50), 1, 20);
+        Entry twin = bid(5, 50, 50);
+        Register register = new Register(LOTS, 7).add(List.of(first, alone(twin, 2, 30)));
+        DryRun.of(DAY.auction.listing(), register, DAY.auction.bidders(), 0);
+        register.add(List.of(first, alone(twin, 2, 10)));
+
+        HashedPages pages = new Paging(new Standings(register, DAY.auction.bidders(), 0)).hash(0, 1);
+        Tally.Lot lot = new Revealed(DAY.auction.id(), List.of(pages.open(_ -> new long[] {50})))
+                .tally()
+                .lots()
+                .getFirst();
+        assertThat(lot.rows()).isEqualTo(2);
+        assertThat(lot.best().orElseThrow().slot()).isEqualTo(twin.slot());
+        assertThat(lot.best().orElseThrow().rank().stampNs()).isEqualTo(10);
+    }
+
+    @Test
     void anEntryInTheWrongShardIsNotWellSigned() {
         MadeUpDay day = new MadeUpDay(2, LOTS, FUNDS);
         int wrong = 1 - day.cluster.shardOf(MadeUpDay.name(0));
@@ -173,6 +194,12 @@ class RulesTest {
         }
         Collections.shuffle(entries, dice);
         return entries.subList(0, count - count / 10);
+    }
+
+    private static CheckedBatch alone(Entry entry, int owner, long stampNs) {
+        BatchHeader header =
+                new BatchHeader(DAY.auction.id(), 0, new LaneId(owner, 1), 1, 0, 1, Digest.ZERO, BatchHeader.Link.NONE);
+        return MadeUpDay.batch(header, stampNs, List.of(entry));
     }
 
     private Entry bid(int account, long deposit, long amount) {

@@ -1,9 +1,12 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.tally.MadeUpDay.Entry;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -12,13 +15,15 @@ import java.util.stream.Stream;
 
 /**
  * Times the tally of a standard day. A validator runs this code once a day, so the first round, in a fresh JVM, is the
- * one that counts; that is why it is not a JMH benchmark.
+ * one that counts; that is why it is not a JMH benchmark. With any argument it leaves out the dry runs.
  */
 public final class TallyTiming {
     private static final int BIDS = 1_500_000;
     private static final int ACCOUNTS = 40_000;
     private static final int LOTS = 2_000;
     private static final int PARTS = 4;
+
+    private static final List<Integer> DRY_RUN_BATCHES = List.of(80, 250, 750, 2_250);
 
     private TallyTiming() {}
 
@@ -27,22 +32,28 @@ public final class TallyTiming {
         MadeUpDay day = new MadeUpDay(
                 1, LOTS, LongStream.generate(() -> 1L << 40).limit(ACCOUNTS).toArray());
         MadeUpDay.Shard cut =
-                day.cut(0, Stream.generate(() -> bid(random)).limit(BIDS).toList(), 21, 200, random, _ -> {});
+                day.cut(0, Stream.generate(() -> bid(random)).limit(BIDS).toList(), 21, 50, random, _ -> {});
+        List<CheckedBatch> arriving = cut.batches().stream()
+                .sorted(Comparator.comparing(checked -> checked.batch().rank(0)))
+                .toList();
         System.gc();
         for (int round = 1; round <= 3; round++) {
             System.out.print("round " + round + ", in ms:");
-            Standings standings =
-                    timed("standings", () -> new Standings(cut.batches(), day.auction.bidders(), 0, random.nextLong()));
-            Paging paging = timed("grouping", () -> new Paging(standings, LOTS));
-            List<Paging.Encoded> pages = timed(
-                    "pages",
-                    () -> IntStream.range(0, PARTS)
-                            .parallel()
-                            .mapToObj(part -> paging.encode(part, PARTS))
-                            .flatMap(List::stream)
-                            .toList());
-            Revealed revealed =
-                    timed("| amounts", () -> new Revealed(day.auction.id(), paging, pages, cut.amounts()::get));
+            Register register = new Register(LOTS, random.nextLong());
+            int filed = 0;
+            for (int batches : args.length > 0 ? List.<Integer>of() : DRY_RUN_BATCHES) {
+                register.add(arriving.subList(filed, batches));
+                filed = batches;
+                DryRun.of(day.auction.listing(), register, day.auction.bidders(), 0);
+            }
+            List<CheckedBatch> rest = arriving.subList(filed, arriving.size());
+            timed("register", () -> register.add(rest));
+            Standings standings = timed("| standings", () -> new Standings(register, day.auction.bidders(), 0));
+            Paging paging = timed("grouping", () -> new Paging(standings));
+            List<HashedPages> pages = timed("pages", () -> inParts(part -> paging.hash(part, PARTS)));
+            List<OpenedPages> opened =
+                    timed("| amounts", () -> inParts(part -> pages.get(part).open(cut.amounts()::get)));
+            Revealed revealed = timed("tally", () -> new Revealed(day.auction.id(), opened));
             timed(
                     "result",
                     () -> Result.merge(day.auction.listing(), new long[LOTS], List.of(revealed.tally()))
@@ -70,6 +81,10 @@ public final class TallyTiming {
                 false,
                 true,
                 MadeUpDay.slot(random));
+    }
+
+    private static <T> List<T> inParts(IntFunction<T> job) {
+        return IntStream.range(0, PARTS).parallel().mapToObj(job).toList();
     }
 
     private static <T> T timed(String step, Supplier<T> work) {

@@ -1,0 +1,70 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.bid.Amounts;
+import gavel.wire.Digest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** A run of pages with their amounts: its Merkle leaves, and its best bid on each lot. Immutable. */
+public final class OpenedPages {
+    final HashedPages pages;
+
+    /** 32 bytes for each page. */
+    final byte[] leaves;
+
+    private final long[][] byLane;
+    private final int[] bestSlots;
+
+    /** {@link Amounts#UNOPENABLE}, which is below every amount, for a lot with no valid bid here. */
+    private final long[] bestCents;
+
+    OpenedPages(HashedPages pages, long[][] byLane) {
+        this.pages = pages;
+        this.byLane = byLane;
+        this.leaves = new byte[(pages.toLeaf - pages.fromLeaf) * Digest.SIZE];
+        this.bestSlots = new int[pages.paging.lots()];
+        this.bestCents = new long[bestSlots.length];
+        Arrays.fill(bestCents, Amounts.UNOPENABLE);
+        for (int leaf = pages.fromLeaf; leaf < pages.toLeaf; leaf++) {
+            long[] cents = pages.amounts(leaf, byLane);
+            weigh(leaf, cents);
+            Page.leaf(pages.digest(leaf), encode(cents)).write(leaves, (leaf - pages.fromLeaf) * Digest.SIZE);
+        }
+    }
+
+    Optional<Offer> best(int lot) {
+        return bestCents[lot] == Amounts.UNOPENABLE
+                ? Optional.empty()
+                : Optional.of(pages.paging.standings().offer(bestSlots[lot], bestCents[lot]));
+    }
+
+    byte[] encodedAmounts(int leaf) {
+        return encode(pages.amounts(leaf, byLane));
+    }
+
+    /** A lot's rows come in rank order, so only a higher amount displaces the best so far. */
+    private void weigh(int leaf, long[] cents) {
+        Paging paging = pages.paging;
+        int lot = paging.lotOf(leaf);
+        int first = paging.firstRow(leaf);
+        for (int i = 0; i < cents.length; i++) {
+            if (cents[i] > bestCents[lot] && isValid(paging.slot(first + i), cents[i])) {
+                bestSlots[lot] = paging.slot(first + i);
+                bestCents[lot] = cents[i];
+            }
+        }
+    }
+
+    private boolean isValid(int slot, long cents) {
+        Standings standings = pages.paging.standings();
+        return Status.unlessWon(standings.standing(slot), standings.register().depositCents(slot), cents)
+                == Status.LOST;
+    }
+
+    private static byte[] encode(long[] cents) {
+        ByteBuffer bytes = ByteBuffer.allocate(cents.length * Long.BYTES);
+        bytes.asLongBuffer().put(cents);
+        return bytes.array();
+    }
+}
