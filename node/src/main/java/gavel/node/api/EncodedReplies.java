@@ -13,7 +13,7 @@ final class EncodedReplies {
     private final LinkedHashMap<Key, byte[]> recent = new LinkedHashMap<>(KEPT, 1, true);
 
     synchronized void reply(Request request, Digest auction, Supplier<Object> value) {
-        request.replyEncoded(
+        request.replyShared(
                 recent.computeIfAbsent(new Key(auction, request.wantsWire()), _ -> request.encode(value.get())));
         if (recent.size() > KEPT) {
             recent.pollFirstEntry();

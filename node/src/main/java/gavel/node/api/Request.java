@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.node.net.Unread;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
@@ -8,6 +9,7 @@ import gavel.wire.Wire;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
@@ -139,8 +141,18 @@ final class Request {
         onLoop(() -> end(200, wantsWire ? WIRE : JSON, body));
     }
 
-    void replyFile(String type, byte[] body) {
-        onLoop(() -> end(200, type, body));
+    /** The same for a body that is kept for everybody. */
+    void replyShared(byte[] body) {
+        replyFile(wantsWire ? WIRE : JSON, body);
+    }
+
+    void replyFile(CharSequence type, byte[] body) {
+        onLoop(() -> {
+            if (isOpen()) {
+                http.response().putHeader(HttpHeaders.CONTENT_TYPE, type);
+                Unread.endShared(http, wrap(body));
+            }
+        });
     }
 
     /** Says that what was asked for does not exist yet. */
@@ -178,10 +190,12 @@ final class Request {
 
     private void end(int status, CharSequence type, byte[] body) {
         if (isOpen()) {
-            http.response()
-                    .setStatusCode(status)
-                    .putHeader(HttpHeaders.CONTENT_TYPE, type)
-                    .end(BufferInternal.buffer(Unpooled.wrappedBuffer(body)));
+            http.response().setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type);
+            Unread.end(http, wrap(body));
         }
+    }
+
+    private static Buffer wrap(byte[] body) {
+        return BufferInternal.buffer(Unpooled.wrappedBuffer(body));
     }
 }

@@ -17,7 +17,6 @@ import java.lang.management.ManagementFactory;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -36,31 +35,54 @@ public final class HttpsServer implements AutoCloseable {
     /** An unfinished request holds its headers, and 4 KiB of body that no route has a budget for. */
     private static final int HEAP_BYTES_PER_UNFINISHED = 64 << 10;
 
+    private static final int HEAP_PARTS_PER_UNREAD = 8;
+    /** So that even a small heap has room for the largest reply. */
+    private static final long LEAST_UNREAD_BYTES = 64 << 20;
+
+    /**
+     * The bounds on what all clients together can make the server hold.
+     *
+     * @param unfinished requests that were begun and not sent to their end, even if they have been refused
+     * @param unreadBytes replies that wait for their clients to read
+     */
+    record Bounds(long connections, long unfinished, long unreadBytes) {}
+
     private final Site site;
-    private final Unfinished unfinished;
+    private final Quota unfinished;
+    private final Quota unreadBytes;
+    private final Doorway doorway;
+    private final Vertx vertx;
     private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
-    private final long maxConnections = maxConnections();
-    private final AtomicInteger connections = new AtomicInteger();
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setPreferNativeTransport(true)
-            .setEventLoopPoolSize(loops)
-            .setWorkerPoolSize(2)
-            .setUseDaemonThread(true)
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
 
     public HttpsServer(Site site) {
-        this(site, Math.max(MAX_STREAMS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED));
+        this(
+                site,
+                new Bounds(
+                        maxConnections(),
+                        Math.max(MAX_STREAMS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED),
+                        Math.max(LEAST_UNREAD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_UNREAD)));
     }
 
-    HttpsServer(Site site, long mostUnfinished) {
+    HttpsServer(Site site, Bounds bounds) {
         this.site = site;
-        this.unfinished = new Unfinished(mostUnfinished);
+        this.unfinished = new Quota(bounds.unfinished());
+        this.unreadBytes = new Quota(bounds.unreadBytes());
+        this.doorway = new Doorway(bounds.connections());
+        this.vertx = Vertx.builder()
+                .withTransport(doorway.transport())
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(loops)
+                        .setWorkerPoolSize(2)
+                        .setUseDaemonThread(true)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
     }
 
     /** Opens the port. {@code routes} is called once for each event loop. */
     public void listen(Consumer<Router> routes) throws IOException {
         HttpServerOptions options = options();
-        Supplier<Deployable> server = () -> _ -> {
+        Supplier<Deployable> server = () -> loop -> {
+            Unread.install(loop, unreadBytes);
             Router router = Router.router(vertx);
             routes.accept(router);
             return vertx.createHttpServer(options)
@@ -68,7 +90,9 @@ public final class HttpsServer implements AutoCloseable {
                     // A client that hangs up or fails its handshake is no news, and could fill the log.
                     .exceptionHandler(_ -> {})
                     .requestHandler(request -> {
-                        unfinished.watch(request);
+                        if (!request.isEnded()) {
+                            unfinished.hold(request.connection(), 1, request.end());
+                        }
                         router.handle(request);
                     })
                     .listen();
@@ -87,7 +111,7 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     public int connections() {
-        return connections.get();
+        return doorway.connections();
     }
 
     @Override
@@ -101,12 +125,9 @@ public final class HttpsServer implements AutoCloseable {
 
     private void admit(HttpConnection connection) {
         connection.exceptionHandler(_ -> {}).closeHandler(_ -> {
-            connections.decrementAndGet();
+            unreadBytes.forget(connection);
             unfinished.forget(connection);
         });
-        if (connections.incrementAndGet() > maxConnections) {
-            var _ = connection.close();
-        }
     }
 
     private HttpServerOptions options() {

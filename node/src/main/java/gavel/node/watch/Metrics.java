@@ -5,6 +5,7 @@ import gavel.core.Host.Priority;
 import gavel.crypto.group.Group;
 import gavel.node.host.Workers;
 import gavel.node.net.Network;
+import gavel.node.net.Unread;
 import gavel.node.store.DiskStore;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -129,9 +130,8 @@ public final class Metrics {
 
     public void mount(Router router) {
         router.get("/metrics").handler(request -> {
-            var _ = request.response()
-                    .putHeader("content-type", PrometheusTextFormatWriter.CONTENT_TYPE)
-                    .end(Buffer.buffer(scrape()));
+            request.response().putHeader("content-type", PrometheusTextFormatWriter.CONTENT_TYPE);
+            Unread.end(request, Buffer.buffer(scrape()));
         });
     }
 

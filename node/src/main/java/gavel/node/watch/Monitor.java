@@ -5,6 +5,7 @@ import gavel.core.Validator;
 import gavel.node.host.CoreThread;
 import gavel.node.host.ProcessHost;
 import gavel.node.net.Network;
+import gavel.node.net.Unread;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
@@ -76,11 +77,11 @@ public final class Monitor {
     }
 
     private void reply(RoutingContext request, boolean well) {
-        var _ = request.response()
+        request.response()
                 .setStatusCode(well ? 200 : 503)
                 .putHeader("content-type", "application/json")
-                .putHeader("cache-control", "no-store")
-                .end(Buffer.buffer(Json.encode(health)));
+                .putHeader("cache-control", "no-store");
+        Unread.end(request, Buffer.buffer(Json.encode(health)));
     }
 
     private void look() {

@@ -1,5 +1,6 @@
 package gavel.node.web;
 
+import gavel.node.net.Unread;
 import gavel.wire.Domain;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -47,9 +48,10 @@ final class Asset {
         if (tag.equals(http.request().getHeader(HttpHeaders.IF_NONE_MATCH))) {
             response.setStatusCode(304).end();
         } else if (encodings.contains("gzip")) {
-            response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip").end(compressed);
+            response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+            Unread.endShared(http, compressed);
         } else {
-            response.end(plain);
+            Unread.endShared(http, plain);
         }
     }
 

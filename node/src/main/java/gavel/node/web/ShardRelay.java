@@ -1,5 +1,6 @@
 package gavel.node.web;
 
+import gavel.node.net.Unread;
 import gavel.protocol.Roster;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.PinnedTrust;
@@ -59,11 +60,12 @@ final class ShardRelay {
                 .setTimeout(TIMEOUT_MS);
         client.request(request)
                 .compose(sent -> sent.send()
-                        .compose(reply -> reply.body()
-                                .onSuccess(body -> http.response()
-                                        .setStatusCode(reply.statusCode())
-                                        .putHeader(HttpHeaders.CONTENT_TYPE, Urls.WIRE_TYPE)
-                                        .end(body))))
+                        .compose(reply -> reply.body().onSuccess(body -> {
+                            http.response()
+                                    .setStatusCode(reply.statusCode())
+                                    .putHeader(HttpHeaders.CONTENT_TYPE, Urls.WIRE_TYPE);
+                            Unread.end(http, body);
+                        })))
                 .onFailure(_ -> http.response().setStatusCode(502).end());
     }
 }

@@ -2,11 +2,13 @@ package gavel.node.net;
 
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 
 import gavel.core.Peer;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
 import io.vertx.core.http.HttpClientOptions;
@@ -18,10 +20,16 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class HttpsServerTest {
     private static final int MOST_UNFINISHED = 20;
+    private static final int MOST_CONNECTIONS = 5;
+    /** More than the sockets' buffers take. */
+    private static final Buffer LARGE = Buffer.buffer(new byte[32 << 20]);
 
     private final Vertx vertx = Vertx.vertx();
     private final AtomicInteger arrived = new AtomicInteger();
@@ -44,11 +55,16 @@ class HttpsServerTest {
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
         site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
-        server = new HttpsServer(site, MOST_UNFINISHED);
+        server = new HttpsServer(
+                site, new HttpsServer.Bounds(MOST_CONNECTIONS, MOST_UNFINISHED, 7L * LARGE.length() / 2));
         server.listen(router -> router.route().handler(http -> {
             arrived.incrementAndGet();
             if (http.request().path().equals("/refused")) {
                 http.response().setStatusCode(404).end();
+            } else if (http.request().path().equals("/large")) {
+                Unread.end(http, LARGE);
+            } else if (http.request().path().equals("/shared")) {
+                Unread.endShared(http, LARGE);
             } else {
                 http.request().endHandler(_ -> http.response().end());
             }
@@ -91,6 +107,96 @@ class HttpsServerTest {
             assertThat(finish(request(busy, HttpMethod.GET, "/refused"))).isEqualTo(404);
         }
         assertThat(closed).isEmpty();
+    }
+
+    @Test
+    void socketsThatNeverShakeHandsCountAndMakeRoomForClients() throws Exception {
+        HttpClientConnection early = connect();
+        assertThat(finish(begin(early, "/read"))).isEqualTo(200);
+        List<Socket> bare = new ArrayList<>();
+        try {
+            for (int i = 0; i < 4 * MOST_CONNECTIONS; i++) {
+                bare.add(
+                        new Socket(site.listenHost(), site.endpoint(site.self()).apiPort()));
+            }
+            assertThat(finish(begin(connect(), "/read"))).isEqualTo(200);
+            assertThat(server.connections()).isLessThanOrEqualTo(MOST_CONNECTIONS);
+            for (Socket ousted : bare.subList(0, 3 * MOST_CONNECTIONS)) {
+                // Well short of the handshake's own time limit.
+                ousted.setSoTimeout(5_000);
+                ousted.getInputStream().readAllBytes();
+            }
+            assertThat(finish(begin(early, "/read"))).isEqualTo(200);
+        } finally {
+            for (Socket socket : bare) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void aFullHouseRefusesNewcomersUntilSomeoneLeaves() throws Exception {
+        List<HttpClientConnection> guests = new ArrayList<>();
+        for (int i = 0; i < MOST_CONNECTIONS; i++) {
+            guests.add(connect());
+            assertThat(finish(begin(guests.getLast(), "/read"))).isEqualTo(200);
+        }
+        assertThatException().isThrownBy(this::connect);
+
+        guests.getFirst().close().await();
+        await("the server sees it go", () -> server.connections() < MOST_CONNECTIONS);
+        assertThat(finish(begin(connect(), "/read"))).isEqualTo(200);
+    }
+
+    @Test
+    void theConnectionWithTheMostUnreadBytesMakesRoomForAnother() throws Exception {
+        HttpClientConnection deaf = connect();
+        for (int i = 0; i < 3; i++) {
+            askWithoutReading(deaf, "/large");
+            askWithoutReading(deaf, "/shared");
+        }
+        assertThat(closed).isEmpty();
+
+        HttpClientConnection reader = connect();
+        for (int i = 0; i < 5; i++) {
+            assertThat(request(reader, HttpMethod.GET, "/large")
+                            .send()
+                            .compose(HttpClientResponse::body)
+                            .await()
+                            .length())
+                    .isEqualTo(LARGE.length());
+        }
+        await("the deaf connection is closed", () -> closed.contains(deaf));
+        assertThat(closed).hasSize(1);
+    }
+
+    @Test
+    void aClientThatReadsNothingAtAllIsStillDropped() throws Exception {
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
+        List<Socket> deaf = new ArrayList<>();
+        try {
+            for (int i = 0; i < 4; i++) {
+                deaf.add(tls.getSocketFactory()
+                        .createSocket(
+                                site.listenHost(), site.endpoint(site.self()).apiPort()));
+                deaf.getLast()
+                        .getOutputStream()
+                        .write("GET /large HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            }
+            await("one is dropped", () -> arrived.get() == 4 && server.connections() == 3);
+        } finally {
+            for (Socket socket : deaf) {
+                socket.close();
+            }
+        }
+    }
+
+    private static void askWithoutReading(HttpClientConnection connection, String path) {
+        request(connection, HttpMethod.GET, path)
+                .send()
+                .map(response -> response.exceptionHandler(_ -> {}).pause())
+                .await();
     }
 
     private HttpClientConnection connect() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -51,6 +52,19 @@ public final class DurableFiles {
         return Objects.requireNonNull(path.toAbsolutePath().getParent(), "the root has no parent");
     }
 
+    /** Gives a draft a name that nothing has, in one step. A rename would replace a file made a moment before. */
+    private static void publish(Path draft, Path file) throws IOException {
+        try {
+            Files.createLink(file, draft);
+        } catch (FileAlreadyExistsException taken) {
+            throw taken;
+        } catch (FileSystemException | UnsupportedOperationException noLinks) {
+            // As on a FAT memory stick. A crash between these two leaves an empty file, and still replaces nothing.
+            Files.move(draft, Files.createFile(file), StandardCopyOption.ATOMIC_MOVE);
+        }
+        Files.deleteIfExists(draft);
+    }
+
     private static void put(Path file, byte[] content, String permissions, boolean replace) {
         try {
             Path folder = parent(file);
@@ -66,10 +80,8 @@ public final class DurableFiles {
                 sync(draft);
                 if (replace) {
                     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-                } else if (Files.exists(file)) {
-                    throw new FileAlreadyExistsException(file.toString());
                 } else {
-                    Files.move(draft, file);
+                    publish(draft, file);
                 }
                 sync(folder);
             } finally {

@@ -1,0 +1,35 @@
+package gavel.node.net;
+
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.RoutingContext;
+
+/** Ends replies, and counts each against its server's budget until the socket has taken it. */
+public final class Unread {
+    /** What a reply's stream and headers are taken to hold. */
+    private static final int OVERHEAD_BYTES = 2 << 10;
+
+    private Unread() {}
+
+    /** Call it on the request's event loop. */
+    public static void end(RoutingContext http, Buffer body) {
+        end(http, body, body.length());
+    }
+
+    /** The same for a body that is kept anyway, however many replies wait with it. */
+    public static void endShared(RoutingContext http, Buffer body) {
+        end(http, body, 0);
+    }
+
+    static void install(Context loop, Quota bytes) {
+        loop.put(Unread.class, bytes);
+    }
+
+    private static void end(RoutingContext http, Buffer body, int ownBytes) {
+        Quota bytes = http.vertx().getOrCreateContext().get(Unread.class);
+        bytes.hold(
+                http.request().connection(),
+                OVERHEAD_BYTES + ownBytes,
+                http.response().end(body));
+    }
+}
