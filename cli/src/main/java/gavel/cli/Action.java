@@ -46,6 +46,11 @@ public abstract class Action implements Callable<Integer> {
 
     /** Prints the command's result: {@code value} under --json, and otherwise what {@code text} writes. */
     protected final void print(Object value, Consumer<PrintWriter> text) {
+        printExactly(json() ? ReadableTimes.added(value) : value, text);
+    }
+
+    /** The same for a record that a program may read back, and which therefore gains no readable times. */
+    protected final void printExactly(Object value, Consumer<PrintWriter> text) {
         if (json()) {
             out().println(Json.pretty(value));
         } else {

@@ -13,15 +13,22 @@ import gavel.cli.trade.BidCommand;
 import gavel.cli.validator.ValidatorCommand;
 import gavel.client.Network;
 import gavel.client.sheet.Decimals;
+import gavel.crypto.sign.Signature;
+import gavel.crypto.sign.SignatureBatch;
+import gavel.crypto.sign.SigningKey;
 import gavel.node.Jvm;
 import gavel.node.Release;
 import gavel.protocol.Money;
 import gavel.protocol.file.Json;
+import gavel.wire.Digest;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -73,6 +80,9 @@ public final class Gavel {
             Thread.ofPlatform().daemon().start(Json::mapper);
         }
         Jvm.loadVectorApi();
+        if (args.length > 0 && args[0].equals("bid")) {
+            Thread.ofPlatform().daemon().start(Gavel::preloadArithmetic);
+        }
         // CSV and JSON are UTF-8 whatever the locale.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
         System.exit(commandLine(args).setOut(out).execute(args));
@@ -83,12 +93,11 @@ public final class Gavel {
      * that. Tests set its output and error writers, and execute it.
      */
     public static CommandLine commandLine(String... args) {
-        List<Class<?>> named = COMMANDS.stream()
-                .filter(command -> args.length > 0
-                        && command.getAnnotation(Command.class).name().equals(args[0]))
-                .toList();
         CommandLine line = new CommandLine(new Gavel());
-        (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+        named(COMMANDS, args, 0)
+                .ifPresentOrElse(
+                        command -> line.addSubcommand(narrowed(command, args)),
+                        () -> COMMANDS.forEach(line::addSubcommand));
         line.setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Money.class, Gavel::money)
                 .setExpandAtFiles(false)
@@ -97,6 +106,32 @@ public final class Gavel {
                 .setExecutionExceptionHandler((error, command, _) -> Errors.failed(error, command));
         line.getCommandSpec().version("gavel " + Release.VERSION);
         return line;
+    }
+
+    /** A group whose members need nothing of it, with only the member that {@code args} name. */
+    private static Object narrowed(Class<?> command, String[] args) {
+        Command group = command.getAnnotation(Command.class);
+        return named(List.of(group.subcommands()), args, 1)
+                .filter(_ -> TALKATIVE.contains(group.name()))
+                .<Object>map(member -> new CommandLine(CommandSpec.create().name(group.name())).addSubcommand(member))
+                .orElse(command);
+    }
+
+    private static Optional<Class<?>> named(List<Class<?>> commands, String[] args, int at) {
+        return commands.stream()
+                .filter(command -> args.length > at
+                        && command.getAnnotation(Command.class).name().equals(args[at]))
+                .findFirst();
+    }
+
+    /** Builds the tables that signing and checking need, with a key that is thrown away. */
+    private static void preloadArithmetic() {
+        SigningKey key = SigningKey.generate(new SecureRandom());
+        SignatureBatch batch = new SignatureBatch();
+        Signature signature = key.sign(Digest.ZERO);
+        batch.add(key.verifyingKey(), Digest.ZERO, signature);
+        batch.add(key.verifyingKey(), Digest.ZERO, signature);
+        batch.verify();
     }
 
     private static Money money(String text) {

@@ -2,7 +2,7 @@ package gavel.cli;
 
 import java.time.Duration;
 
-/** For what validators learn a moment after the bidder does: held deposits, and the receipts of other lanes. */
+/** For what validators learn only a while after they have started, such as held deposits. */
 public final class Eventually {
     private static final Duration LIMIT = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(100);

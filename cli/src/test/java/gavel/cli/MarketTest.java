@@ -1,21 +1,35 @@
 package gavel.cli;
 
-import static gavel.cli.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.Network;
+import gavel.client.Times;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Trader;
 import gavel.protocol.file.Json;
+import gavel.protocol.file.ReceiptFile;
 import gavel.rehearsal.cluster.EmbeddedCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +42,11 @@ import picocli.CommandLine;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MarketTest {
     private static final String LOTS = "lot;reserve;deposit;lowest;highest\nnorth;100;500;10;400\nsouth;100;;;\n";
+
+    /** Five seconds of pauses, the "few" that are promised. Counting them, not the time, spares a stalled machine. */
+    private static final int MOST_POLLS = 50;
+
+    private static final Duration POLL = Duration.ofMillis(100);
 
     @TempDir
     static Path folder;
@@ -82,7 +101,11 @@ class MarketTest {
         assertThat(slots).hasSize(3).doesNotHaveDuplicates();
 
         loseTheReceipts();
-        eventually(() -> assertThat(json("bid list").findValuesAsText("state")).containsOnly("acknowledged"));
+        assertThat(onceCurrent(
+                        () -> json("bid list").findValuesAsText("state"),
+                        states -> states.contains("unconfirmed")
+                                && Set.of("unconfirmed", "acknowledged").containsAll(states)))
+                .containsExactly("acknowledged", "acknowledged", "acknowledged");
         loseTheReceipts();
         JsonNode again =
                 json("bid send %s", file("sorted", "AMOUNT\tLot\n30,00\tnorth\n20\tnorth\n40\tnorth\n20\tnorth\n"));
@@ -175,9 +198,48 @@ class MarketTest {
         ok("bid place south 20 --deposit 9000");
         ok("exchange pay-out %s", file("drain", "account,amount\ndrain,9500\n"));
         assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
-        eventually(
-                () -> assertThat(json("account show").findValuesAsText("held")).containsExactly("9000.00"));
+        assertThat(onceCurrent(
+                        () -> json("account show").path("balance").path("held").asText(), "0.00"::equals))
+                .isEqualTo("9000.00");
+        // Without the account's own record of the bid, only the validators' count can stop the next.
+        deleteFromStore(_ -> true);
+        assertThat(json("bid list")).isEmpty();
+        assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
         ok("exchange cancel drain --reason Done");
+    }
+
+    @Test
+    void jsonGivesEachTimeReadablyBesideItsNanosecondsButLeavesAReceiptAsItIs() throws IOException {
+        enrol("when");
+        Instant close = Instant.now().plusSeconds(3600).truncatedTo(ChronoUnit.SECONDS);
+        JsonNode listed = json("exchange list %s --name when --close %s", file("lots", LOTS), close);
+        assertThat(listed.path("closeNs").asText()).isEqualTo(close.getEpochSecond() + "000000000");
+        assertThat(listed.path("closeTime").asText()).isEqualTo(close.toString());
+        JsonNode rank = json("bid place north 20").path("rank");
+        assertThat(Times.toNs(Instant.parse(rank.path("stampTime").asText())))
+                .isEqualTo(rank.path("stampNs").asLong());
+        Path receipt = folder.resolve("when.json");
+        assertThat(Json.decode(ReceiptFile.class, json("bid receipt north --out %s", receipt))
+                        .slot())
+                .isEqualTo(ReceiptFile.FORMAT.read(receipt).slot());
+        ok("exchange cancel when --reason Done");
+    }
+
+    @Test
+    void askingAfterALargeStoreReportsItsProgress() throws IOException {
+        open("many");
+        String rows = IntStream.range(0, 4_100).mapToObj(i -> "south,1,2,r" + i).collect(Collectors.joining("\n"));
+        ok("bid send %s", file("many", "lot,amount,deposit,reference\n" + rows));
+        loseTheReceipts();
+        List<String> steps = new ArrayList<>();
+        try (Network network = new Network(cluster.folder().cluster())) {
+            Client client = network.client();
+            new Trader(client, AccountFolder.open(folder.resolve(name)))
+                    .bids(Futures.await(client.reader().auction(name)))
+                    .refresh((done, total) -> steps.add(done + "/" + total));
+        }
+        assertThat(steps.stream().distinct()).containsExactly("0/4100", "4096/4100", "4100/4100");
+        ok("exchange cancel many --reason Done");
     }
 
     @Test
@@ -190,6 +252,18 @@ class MarketTest {
         ok("bid send %s --out %s", bids, folder.resolve("sent.csv"));
         assertThat(folder.resolve("sent.csv")).content().contains("north,20.00,500.00,,acknowledged");
         ok("exchange cancel out --reason Done");
+    }
+
+    /** The first reading that is not merely out of date. Any other wrong one is returned, for the caller to fail on. */
+    private static <T> T onceCurrent(Supplier<T> read, Predicate<T> stale) throws InterruptedException {
+        for (int polls = 1; ; polls++) {
+            T value = read.get();
+            if (!stale.test(value)) {
+                return value;
+            }
+            assertThat(polls).as("readings that were still %s", value).isLessThan(MOST_POLLS);
+            Thread.sleep(POLL);
+        }
     }
 
     private void enrol(String account) throws IOException {
@@ -205,8 +279,13 @@ class MarketTest {
 
     /** Leaves the store as a crash just after sealing would. */
     private void loseTheReceipts() throws IOException {
+        deleteFromStore(file -> !file.endsWith("1.bids"));
+    }
+
+    private void deleteFromStore(Predicate<Path> which) throws IOException {
         try (Stream<Path> files = Files.walk(folder.resolve(name))) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".bids") && !path.endsWith("1.bids"))
+            for (Path file : files.filter(path -> path.toString().endsWith(".bids"))
+                    .filter(which)
                     .toList()) {
                 Files.delete(file);
             }

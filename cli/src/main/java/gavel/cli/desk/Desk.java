@@ -6,6 +6,7 @@ import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
+import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.node.web.Board;
@@ -92,7 +93,7 @@ final class Desk {
     }
 
     List<OwnBid> ownBids(Digest auction) {
-        return bids(auction).refresh();
+        return bids(auction).refresh(Progress.NONE);
     }
 
     Preview preview(Digest auction, Typed typed, boolean force) {

@@ -131,7 +131,10 @@ public final class BidCommand {
         @Override
         protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.current(client);
-            List<OwnBid> bids = trader.bids(auction).refresh();
+            List<OwnBid> bids;
+            try (LazyBar bar = new LazyBar(total -> progress("Asking after bids", total))) {
+                bids = trader.bids(auction).refresh(bar);
+            }
             Report<OwnBid> report =
                     table.isText() ? report(table) : report(table).exportOf(auction.id());
             String cancelled = auction.reason()
@@ -160,7 +163,8 @@ public final class BidCommand {
         protected Exit run(Client client, Trader trader) {
             ReceiptFile receipt = trader.bids(which.current(client)).receipt(bid);
             ReceiptFile.FORMAT.write(file, receipt);
-            print(receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));
+            printExactly(
+                    receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));
             return Exit.OK;
         }
     }

@@ -35,12 +35,7 @@ public final class Dialer implements AutoCloseable {
 
     public Dialer(Cluster cluster, int threads) {
         this.roster = cluster.roster();
-        this.vertx = (VertxInternal) Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(threads)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+        this.vertx = loops(threads);
         this.agent = vertx.createHttpClient(new HttpClientOptions()
                 .setProtocolVersion(HttpVersion.HTTP_2)
                 .setSsl(true)
@@ -51,6 +46,11 @@ public final class Dialer implements AutoCloseable {
                 .setVerifyHost(false)
                 .setConnectTimeout(CONNECT_TIMEOUT_MS)
                 .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
+    }
+
+    public static void preload() {
+        tlsEngine();
+        var _ = loops(1).close();
     }
 
     /** BoringSSL wherever it loads, for the sake of its handshakes. */
@@ -80,6 +80,15 @@ public final class Dialer implements AutoCloseable {
     @Override
     public void close() {
         vertx.close().await();
+    }
+
+    private static VertxInternal loops(int threads) {
+        return (VertxInternal) Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(threads)
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
     }
 
     /** Vert.x has an option for the connection's window, but applies it only to pooled connections. */

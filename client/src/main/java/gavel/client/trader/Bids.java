@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.crypto.sign.SigningKey;
@@ -22,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ public final class Bids {
     static final String NOTHING_SENT = "nothing was sent";
 
     private static final int SEALED_TOGETHER = 256;
+    private static final int ASKED_TOGETHER = 4096;
 
     /**
      * What placing some wishes did.
@@ -167,7 +170,7 @@ public final class Bids {
     }
 
     /** Every bid in the order sealed. It first asks the cluster about those in doubt, and sends nothing. */
-    public List<OwnBid> refresh() {
+    public List<OwnBid> refresh(Progress progress) {
         if (auction.stage() == Stage.SETTLED) {
             List<Sealed> open = store.locked(() -> select(
                     store.entries(),
@@ -176,14 +179,18 @@ public final class Bids {
             if (!open.isEmpty()) {
                 Summary summary =
                         Futures.await(client.reader().lot(auction.id(), 0)).summary();
-                for (List<Sealed> run : runs(open, 16 * SEALED_TOGETHER)) {
-                    List<Digest> slots = run.stream().map(Sealed::slot).toList();
-                    courier.note(run, Futures.await(client.reader().fates(summary, shard, slots)));
-                }
+                ask(
+                        open,
+                        progress,
+                        run -> client.reader()
+                                .fates(
+                                        summary,
+                                        shard,
+                                        run.stream().map(Sealed::slot).toList()));
             }
         } else if (auction.stage() != Stage.CANCELLED) {
             List<Sealed> open = store.locked(() -> select(store.entries(), families::isDoubtful));
-            courier.note(open, Futures.await(bidding.lookUp(Courier.bytes(open))));
+            ask(open, progress, run -> bidding.lookUp(Courier.bytes(run)));
         }
         return stored();
     }
@@ -212,6 +219,18 @@ public final class Bids {
                             .orElseThrow(() -> new IllegalArgumentException("there is no receipt: the bid is "
                                     + OwnBid.of(store, entry).describe())));
         });
+    }
+
+    /** Stores the answers run by run, so that a command that is stopped need not start again. */
+    private void ask(
+            List<Sealed> entries, Progress progress, Function<List<Sealed>, CompletableFuture<List<Fate>>> question) {
+        int done = 0;
+        for (List<Sealed> run : runs(entries, ASKED_TOGETHER)) {
+            progress.sent(done, entries.size());
+            courier.note(run, Futures.await(question.apply(run)));
+            done += run.size();
+            progress.sent(done, entries.size());
+        }
     }
 
     private Access access() {

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-/** Told, on the caller's own thread, how many of the entries being sent have an answer. */
+/** Told, on the caller's own thread, how many of the entries being sent or asked after have an answer. */
 public interface Progress {
     Progress NONE = (_, _) -> {};
 
