@@ -115,6 +115,7 @@ final class AuctionRun {
             case LaneMessage.Voted voted -> lanes.onVoted(sender, voted);
             case LaneMessage.VotedOnCut voted -> lanes.onVoted(sender, voted);
             case LaneMessage.Have have -> lanes.onHave(sender, have);
+            case LaneMessage.Vouch vouch -> lanes.onVouch(sender, vouch);
             case LaneMessage.Tips tips -> lanes.absorb(sender, tips.tips());
             case LaneMessage.Batches batches -> lanes.onBatches(sender, batches);
             case LaneMessage.Sealed sealed -> closing.onSealed(sender, sealed);

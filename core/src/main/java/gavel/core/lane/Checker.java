@@ -5,6 +5,7 @@ import gavel.core.Self;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.opening.Opened;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,10 +14,43 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Checks the signatures in each batch that has become firm, behind the votes and across lanes to fill its jobs. */
+/**
+ * Checks the signatures in each batch that has become firm, unless {@link Vouchers} cover it. It works behind the votes,
+ * and across lanes to fill its jobs.
+ */
 final class Checker implements FirmLanes {
     private static final int ENTRIES_PER_JOB = 1024;
+    /** Computing an entry's slot costs about so many times less than checking its signature. */
+    private static final int VOUCHED_PER_CHECKED = 8;
+    /** A process with more certified entries than this still to check asks for its peers' word. */
+    private static final int FAR_BEHIND_ENTRIES = 32_768;
+
+    /** One job's batches. */
+    private static final class Load {
+        final List<StampedBatch> unchecked = new ArrayList<>();
+        final List<StampedBatch> vouched = new ArrayList<>();
+        private int weight;
+
+        void add(StampedBatch batch, boolean isVouched) {
+            (isVouched ? vouched : unchecked).add(batch);
+            weight += batch.entries().count() * (isVouched ? 1 : VOUCHED_PER_CHECKED);
+        }
+
+        boolean isEmpty() {
+            return unchecked.isEmpty() && vouched.isEmpty();
+        }
+
+        boolean isFull() {
+            return weight >= ENTRIES_PER_JOB * VOUCHED_PER_CHECKED;
+        }
+
+        List<CheckedBatch> check() {
+            return Stream.concat(vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream())
+                    .toList();
+        }
+    }
 
     private static final class Progress {
         final List<CheckedBatch> checked = new ArrayList<>();
@@ -26,6 +60,7 @@ final class Checker implements FirmLanes {
 
     private final Self self;
     private final Replica replica;
+    private final Vouchers vouchers;
     private final BooleanSupplier awaited;
     private final Consumer<CheckedBatch> onChecked;
     private final Runnable onChange;
@@ -33,24 +68,41 @@ final class Checker implements FirmLanes {
     private int jobs;
 
     /** @param awaited whether bidding has ended, so that results wait on this work */
-    Checker(Self self, Replica replica, BooleanSupplier awaited, Consumer<CheckedBatch> onChecked, Runnable onChange) {
+    Checker(
+            Self self,
+            Replica replica,
+            Vouchers vouchers,
+            BooleanSupplier awaited,
+            Consumer<CheckedBatch> onChecked,
+            Runnable onChange) {
         this.self = self;
         this.replica = replica;
+        this.vouchers = vouchers;
         this.awaited = awaited;
         this.onChecked = onChecked;
         this.onChange = onChange;
     }
 
+    void tick() {
+        long behind = replica.lanes().stream()
+                .mapToLong(lane -> lane.entries() - Opened.length(firm(lane.id())))
+                .sum();
+        if (behind > FAR_BEHIND_ENTRIES && !complete()) {
+            vouchers.ask();
+        }
+        advance();
+    }
+
     /** Starts jobs for whatever is firm and unchecked. */
     void advance() {
         while (jobs < self.host().workers()) {
-            List<StampedBatch> batches = take();
-            if (batches.isEmpty()) {
+            Load load = take();
+            if (load.isEmpty()) {
                 return;
             }
             jobs++;
             Host.Priority priority = awaited.getAsBoolean() ? Host.Priority.NORMAL : Host.Priority.BACKGROUND;
-            self.host().work(priority, () -> CheckedBatch.check(batches), this::finish);
+            self.host().work(priority, load::check, batches -> finish(batches, load.isFull()));
         }
     }
 
@@ -86,38 +138,38 @@ final class Checker implements FirmLanes {
         return replica.isCut() && replica.lanes().stream().allMatch(lane -> complete(lane.id()));
     }
 
-    private List<StampedBatch> take() {
-        List<StampedBatch> batches = new ArrayList<>();
-        int entries = 0;
+    private Load take() {
+        Load load = new Load();
         for (Lane lane : replica.lanes()) {
             Progress known = of(lane.id());
-            while (entries < ENTRIES_PER_JOB) {
-                Optional<StampedBatch> next = lane.firm(known.started + 1);
-                if (next.isEmpty()) {
+            while (!load.isFull()) {
+                int number = known.started + 1;
+                Optional<StampedBatch> next = lane.firm(number);
+                boolean vouched = vouchers.cover(lane.id(), number);
+                if (next.isEmpty() || (!vouched && !awaited.getAsBoolean() && vouchers.await(lane.id(), number))) {
                     break;
                 }
                 known.started++;
-                batches.add(next.get());
-                entries += next.get().entries().count();
+                load.add(next.get(), vouched);
             }
         }
-        return batches;
+        return load;
     }
 
-    private void finish(List<CheckedBatch> batches) {
+    private void finish(List<CheckedBatch> batches, boolean full) {
         jobs--;
-        int entries = 0;
         for (CheckedBatch batch : batches) {
             Progress known = of(batch.batch().header().lane());
             known.outOfOrder.put(batch.batch().header().number(), batch);
-            entries += batch.batch().entries().count();
             for (CheckedBatch next; (next = known.outOfOrder.remove(known.checked.size() + 1)) != null; ) {
                 known.checked.add(stamped(next));
+                vouchers.add(next);
                 onChecked.accept(next);
             }
         }
+        vouchers.tell();
         // After a small job, what has arrived since is smaller still: it waits for the next tick to be worth a job.
-        if (entries >= ENTRIES_PER_JOB || awaited.getAsBoolean()) {
+        if (full || awaited.getAsBoolean()) {
             advance();
         }
         onChange.run();

@@ -52,6 +52,7 @@ public final class Lanes {
     private final Book book;
     private final Allowances allowances;
     private final Pace pace;
+    private final Vouchers vouchers;
     private final Checker checker;
     private final StalledTips stalledTips;
     private final Fetcher fetcher;
@@ -83,7 +84,8 @@ public final class Lanes {
         this.allowances = new Allowances(self.host(), self.cluster().size());
         this.pace = new Pace(
                 self.host(), self.cluster().size(), auction.get().listing().closeNs());
-        this.checker = new Checker(self, replica, () -> ended, this::file, onFirm);
+        this.vouchers = new Vouchers(self, replica);
+        this.checker = new Checker(self, replica, vouchers, () -> ended, this::file, onFirm);
         this.stalledTips = new StalledTips(self, replica, this::count);
         this.fetcher = new Fetcher(self, replica, checker::advance);
         this.voter = new Voter(self, auction.get().listing(), replica, allowances, pace, open, this::checkIfEnded);
@@ -136,6 +138,12 @@ public final class Lanes {
     public void onHave(int sender, LaneMessage.Have have) {
         if (allowances.spend(sender, have.heights().size())) {
             fetcher.onHave(sender, have);
+        }
+    }
+
+    public void onVouch(int sender, LaneMessage.Vouch vouch) {
+        if (allowances.spend(sender, vouch.heights().size())) {
+            vouchers.onVouch(sender, vouch);
         }
     }
 
@@ -226,7 +234,7 @@ public final class Lanes {
             stalledTips.sweep();
         }
         fetcher.advance();
-        checker.advance();
+        checker.tick();
     }
 
     /** Bidding is over here, by the seal or a cancellation. */

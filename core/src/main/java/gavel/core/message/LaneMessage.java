@@ -57,6 +57,14 @@ public sealed interface LaneMessage extends Message {
         }
     }
 
+    /**
+     * Every signature in each lane's firm batches is good, up to these.
+     *
+     * @param behind whether the sender wants the receiver's word in return
+     */
+    @Tag(35)
+    record Vouch(Digest auction, List<Height> heights, boolean behind) implements LaneMessage {}
+
     /** A sealed process's report, with the certificates that it claims. */
     @Tag(26)
     record Sealed(Digest auction, Report report, List<CertifiedHeader> tips) implements LaneMessage {}

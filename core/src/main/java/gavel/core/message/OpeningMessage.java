@@ -1,22 +1,27 @@
 package gavel.core.message;
 
+import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.Roster;
+import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Testimony;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One auction's opening, inside a shard. A chunk takes two rounds, both led by its opener: {@link Ask} and {@link
  * Shared}, then {@link Propose} and {@link Confirm}. {@link Proved} announces the outcome. When every chunk is through,
- * {@link Held} leads to the unlock, {@link Release} opens the blinds, and {@link Keys} divides the last of the work.
+ * {@link Held} leads to the unlock, {@link Release} opens the blinds, and {@link Keys}, {@link Witnessed} and {@link Unsealed} divide the last of the work.
  */
 public sealed interface OpeningMessage extends Message {
     Digest auction();
@@ -57,15 +62,21 @@ public sealed interface OpeningMessage extends Message {
         }
     }
 
-    /** The sender's proved share of the fold of the claim that has this digest. */
+    /** The sender's proved share of the fold of the claim that has this digest, and its part of a {@link Testimony}. */
     @Tag(93)
-    record Confirm(Digest auction, ChunkId chunk, Form form, Digest claim, ShareProof proof) implements OfChunk {}
+    record Confirm(Digest auction, ChunkId chunk, Form form, Digest claim, ShareProof proof, Signature endorsement)
+            implements OfChunk {}
 
     /** The proofs that make a {@link Combination} of the proposed claim that has this digest. */
     @Tag(94)
-    record Proved(Digest auction, ChunkId chunk, Form form, Digest claim, List<ShareProof> proofs) implements OfChunk {
+    record Proved(Digest auction, ChunkId chunk, Form form, Digest claim, List<ShareProof> proofs, Testimony testimony)
+            implements OfChunk {
         public Proved {
             requireValidators(proofs.size());
+        }
+
+        public Whole with(Claim proposed) {
+            return new Whole(auction, new Combination(chunk, form, proposed, proofs), Optional.of(testimony));
         }
     }
 
@@ -73,8 +84,9 @@ public sealed interface OpeningMessage extends Message {
     @Tag(95)
     record Want(Digest auction, ChunkId chunk) implements OpeningMessage {}
 
+    /** A combination. One that release 1.0 stored has no testimony, so its receiver checks the chunk itself. */
     @Tag(96)
-    record Whole(Digest auction, Combination combination) implements OfChunk {
+    record Whole(Digest auction, Combination combination, Optional<Testimony> testimony) implements OfChunk {
         @Override
         public ChunkId chunk() {
             return combination.chunk();
@@ -102,11 +114,28 @@ public sealed interface OpeningMessage extends Message {
     @Tag(99)
     record WantRelease(Digest auction) implements OpeningMessage {}
 
-    /** K for each ciphertext of a chunk. It needs no proof: the receiver checks it against its own W. */
+    /** K for each ciphertext of a chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
     @Tag(100)
     record Keys(Digest auction, ChunkId chunk, Elements keys) implements OfChunk {
         public Keys {
             ChunkId.requireFits(keys);
+        }
+
+        @Override
+        public Form form() {
+            return Form.PLAIN;
+        }
+    }
+
+    /** A witness's signature on the amounts that it knows the chunk to open to. */
+    @Tag(101)
+    record Witnessed(Digest auction, ChunkId chunk, Signature endorsement) implements OpeningMessage {}
+
+    /** A chunk's amounts, signed by so many witnesses that one is honest. */
+    @Tag(102)
+    record Unsealed(Digest auction, ChunkId chunk, Cents cents, List<Endorsement> witnesses) implements OfChunk {
+        public Unsealed {
+            witnesses = Endorsement.bounded(witnesses);
         }
 
         @Override

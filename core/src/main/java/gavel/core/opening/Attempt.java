@@ -1,22 +1,26 @@
 package gavel.core.opening;
 
+import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
 import gavel.core.message.OpeningMessage.Shared;
-import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
+import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.ShareProof;
-import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Form;
-import java.time.Duration;
+import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.Testimony;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,53 +28,42 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This validator as the opener of one chunk.
+ * This validator as the opener of one chunk. It asks only a quorum, and spares in place of those who fail it.
  *
  * <pre>
  * collecting -> proposed     a quorum's shares have come, and are combined
- * proposed   -> proved       those same validators have confirmed, and their proofs hold
+ * proposed   -> proved       those same validators have confirmed, and their proofs and signatures hold
  * proposed   -> collecting   one of them lied
- * proposed   -> proposed     one of them is slow, and a quorum of faster ones has confirmed
+ * proposed   -> proposed     one of them is slow, and a spare has shared and confirmed before it
  * </pre>
  */
 final class Attempt {
-    private static final long MAX_RETRY_NS = Duration.ofSeconds(2).toNanos();
-    /** How long a validator that failed to confirm is passed over where there is a choice. */
-    private static final long SUSPICION_NS = Duration.ofSeconds(3).toNanos();
-
-    private static final long NEVER = Long.MAX_VALUE / 2;
-
     private final ChunkState state;
     private final Form form;
     private final Parts parts;
     private final Self self;
-    private final long[] suspectUntilNs;
     private final Consumer<ChunkState> review;
-    /** In order of arrival. */
-    private final Map<Integer, Shared> shares = new LinkedHashMap<>();
-
-    private final Map<Integer, ShareProof> confirmations = new HashMap<>();
+    private final Map<Integer, Shared> shares = new HashMap<>();
+    private final Map<Integer, Confirm> confirmations = new HashMap<>();
     private @Nullable Proposal proposal;
+    private Canvass canvass;
+    /** Each proposal waits longer than the last, so liars who take turns at stalling cannot outrun the honest for ever. */
+    private int proposals;
+
     private boolean proved;
-    private long roundBeganNs;
-    /** When a quorum had first answered in this round. */
-    private long quorumNs = NEVER;
 
-    private long retryNs;
-
-    /** {@code suspectUntilNs} is by validator, and common to all attempts. */
-    Attempt(Parts parts, ChunkState state, long[] suspectUntilNs, Consumer<ChunkState> review) {
+    /** It does nothing until {@link #step} is called. */
+    Attempt(Parts parts, ChunkState state, Consumer<ChunkState> review) {
         this.parts = parts;
         this.self = parts.self();
         this.state = state;
         this.form = parts.blinds().form();
-        this.suspectUntilNs = suspectUntilNs;
         this.review = review;
-        beginRound(null);
-        self.broadcast(new Ask(parts.auction(), state.id, form));
+        this.canvass = canvass(List.of());
     }
 
     /** Whether its chunk has a combination, or the blinds have opened since it began. */
@@ -88,43 +81,54 @@ final class Attempt {
                 && confirm.form() == form
                 && confirm.claim().equals(proposal.digest())
                 && confirm.proof().validator() == sender) {
-            confirmations.putIfAbsent(sender, confirm.proof());
+            confirmations.putIfAbsent(sender, confirm);
             step();
         }
     }
 
-    void tick() {
-        long nowNs = parts.nowNs();
-        if (!proved && nowNs >= retryNs) {
-            retryNs = nowNs + Math.min(nowNs - roundBeganNs, MAX_RETRY_NS);
-            self.liveness().living().forEach(this::remind);
-        }
-        step();
-    }
-
-    private void remind(int validator) {
-        if (!shares.containsKey(validator)) {
-            self.send(validator, new Ask(parts.auction(), state.id, form));
-        }
-        if (proposal != null && !confirmations.containsKey(validator)) {
-            // One that holds another opener's combination confirms nothing more.
-            self.send(validator, new Want(parts.auction(), state.id));
-            self.send(validator, new Propose(parts.auction(), state.id, form, proposal.claim()));
-        }
-    }
-
-    private void step() {
+    /** Does whatever the answers so far, or their absence, call for. */
+    void step() {
         if (proved || isOver() || isRunning(Step.COMBINE) || isRunning(Step.JUDGE)) {
             return;
         }
         if (proposal != null && proposal.members().keySet().stream().anyMatch(parts.turns()::isLiar)) {
             beginRound(null);
         }
+        canvass.advance();
         if (isConfirmed()) {
             parts.jobs().add(Step.JUDGE, self.validator(), state.id, this::judge);
-        } else if (choose().isPresent()) {
+        } else if (canvass.outcome().isPresent()) {
             parts.jobs().add(Step.COMBINE, self.validator(), state.id, this::combine);
         }
+    }
+
+    private Canvass canvass(Collection<Integer> members) {
+        List<Integer> order = parts.laggards().prefer(state.order).stream()
+                .sorted(Comparator.comparing(validator -> !members.contains(validator)))
+                .toList();
+        return new Canvass(
+                parts,
+                order,
+                self.cluster().quorum(),
+                Math.max(1, proposals),
+                new Canvass.Question(validator -> parts.blinds().admit(validator, form), this::ask, this::hasAnswered));
+    }
+
+    /** One that holds another opener's combination answers either message with that. */
+    private void ask(int validator) {
+        if (!shares.containsKey(validator)) {
+            self.send(validator, new Ask(parts.auction(), state.id, form));
+        }
+        if (proposal != null) {
+            self.send(validator, new Propose(parts.auction(), state.id, form, proposal.claim()));
+        }
+    }
+
+    private boolean hasAnswered(int validator) {
+        Shared shared = shares.get(validator);
+        return shared != null
+                && parts.blinds().admit(validator, shared.form())
+                && (proposal == null || confirmations.containsKey(validator));
     }
 
     private boolean isRunning(Step step) {
@@ -136,40 +140,14 @@ final class Attempt {
                 && confirmations.keySet().containsAll(proposal.members().keySet());
     }
 
-    /** The quorum to combine now, if there is one and waiting no longer promises a better. */
-    private Optional<List<Integer>> choose() {
-        long nowNs = parts.nowNs();
-        List<Integer> chosen = shares.entrySet().stream()
-                .filter(entry ->
-                        parts.blinds().admit(entry.getKey(), entry.getValue().form()))
-                .map(Map.Entry::getKey)
-                .filter(validator -> !parts.turns().isLiar(validator))
-                .filter(validator -> proposal == null || confirmations.containsKey(validator))
-                .sorted(Comparator.comparing(validator -> suspectUntilNs[validator] > nowNs))
-                .limit(self.cluster().quorum())
-                .toList();
-        if (chosen.size() < self.cluster().quorum()) {
-            return Optional.empty();
-        }
-        quorumNs = Math.min(quorumNs, nowNs);
-        if (proposal == null && suspectUntilNs[chosen.getLast()] <= nowNs) {
-            return Optional.of(chosen);
-        }
-        // A member is slow only by comparison: it gets at least as long again as the quorum took.
-        long graceNs = Math.max(parts.turns().patienceNs() / 2, proposal == null ? 0 : quorumNs - roundBeganNs);
-
-        return nowNs >= quorumNs + graceNs ? Optional.of(chosen) : Optional.empty();
-    }
-
     private Optional<Job<?>> combine() {
         if (isOver() || proved || isConfirmed() || isRunning(Step.JUDGE)) {
             return Optional.empty();
         }
-        return choose().flatMap(chosen -> {
-            suspectSlowMembers();
+        return canvass.outcome().flatMap(chosen -> {
             SortedMap<Integer, Proposal.Member> members = new TreeMap<>();
             chosen.forEach(validator -> members.put(validator, member(validator)));
-            return Jobs.job(() -> Proposal.combine(state.chunk.ciphertexts(), members), this::propose);
+            return Jobs.job(() -> Proposal.combine(state.source.checked().ciphertexts(), members), this::propose);
         });
     }
 
@@ -181,59 +159,64 @@ final class Attempt {
                 parts.blinds().shareKeys(form).apply(validator));
     }
 
-    private void suspectSlowMembers() {
-        if (proposal != null) {
-            proposal.members().keySet().stream()
-                    .filter(member -> !confirmations.containsKey(member))
-                    .forEach(member -> suspectUntilNs[member] = parts.nowNs() + SUSPICION_NS);
-        }
-    }
-
     private void propose(Proposal.Outcome outcome) {
         switch (outcome) {
             case Proposal.Liars(List<Integer> liars) -> liars.forEach(parts.turns()::caught);
-            case Proposal.Combined(Proposal made)
-            when !isOver() && !isConfirmed() -> {
-                beginRound(made);
-                self.broadcast(new Propose(parts.auction(), state.id, form, made.claim()));
-            }
+            case Proposal.Combined(Proposal made) when !isOver() && !isConfirmed() -> beginRound(made);
             case Proposal.Combined _ -> {}
         }
         step();
     }
+
+    private record Judgement(Proved proved, List<Integer> liars) {}
 
     private Optional<Job<?>> judge() {
         Proposal judged = proposal;
         if (isOver() || judged == null || !isConfirmed()) {
             return Optional.empty();
         }
-        List<ShareProof> proofs =
+        List<Confirm> confirms =
                 judged.members().keySet().stream().map(confirmations::get).toList();
-        return Jobs.job(() -> judged.liars(proofs), liars -> {
-            liars.forEach(parts.turns()::caught);
-            if (liars.isEmpty()) {
-                announce(judged, proofs);
+        return Jobs.job(() -> judge(judged, confirms), judgement -> {
+            judgement.liars().forEach(parts.turns()::caught);
+            if (judgement.liars().isEmpty()) {
+                announce(judged, judgement.proved());
             }
             step();
         });
     }
 
-    private void announce(Proposal made, List<ShareProof> proofs) {
+    private Judgement judge(Proposal judged, List<Confirm> confirms) {
+        List<ShareProof> proofs = confirms.stream().map(Confirm::proof).toList();
+        List<Endorsement> endorsements = confirms.stream()
+                .map(confirm -> new Endorsement(confirm.proof().validator(), confirm.endorsement()))
+                .toList();
+        Openable openable = state.source.checked().bodies().openable();
+        Fold.Sums sums = judged.fold().sums();
+        Digest statement =
+                Testimony.statement(parts.auction(), self.shard(), state.id, judged.digest(), openable, sums);
+        List<Integer> liars = new ArrayList<>(judged.liars(proofs));
+        liars.addAll(Endorsement.forged(self.cluster(), statement, endorsements));
+        Testimony testimony = new Testimony(openable, sums, endorsements);
+        return new Judgement(new Proved(parts.auction(), state.id, form, judged.digest(), proofs, testimony), liars);
+    }
+
+    /** Those who confirmed have the claim, and need only the rest. */
+    private void announce(Proposal made, Proved proofs) {
         proved = true;
-        self.broadcast(new Proved(parts.auction(), state.id, form, made.digest(), proofs));
+        Whole whole = proofs.with(made.claim());
+        Map<Boolean, List<Peer>> byClaim = self.shardPeers().stream()
+                .collect(Collectors.partitioningBy(peer -> confirmations.containsKey(peer.validator())));
+        byClaim.forEach((hasClaim, peers) -> self.host().send(peers, hasClaim ? proofs : whole));
         // Even a message to itself can be lost.
-        parts.inbox()
-                .put(
-                        self.validator(),
-                        new Whole(parts.auction(), new Combination(state.id, form, made.claim(), proofs)));
+        parts.inbox().put(self.validator(), whole);
         review.accept(state);
     }
 
     private void beginRound(@Nullable Proposal made) {
         proposal = made;
+        proposals += made == null ? 0 : 1;
         confirmations.clear();
-        roundBeganNs = parts.nowNs();
-        quorumNs = NEVER;
-        retryNs = roundBeganNs + 2 * parts.turns().retryNs();
+        canvass = canvass(made == null ? shares.keySet() : made.members().keySet());
     }
 }

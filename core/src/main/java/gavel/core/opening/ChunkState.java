@@ -3,33 +3,40 @@ package gavel.core.opening;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Shared;
-import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.Unblinding;
-import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Openable;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** How far one checked chunk has got in this process. */
+/** How far one chunk has got in this process. */
 final class ChunkState {
-    /** An opener's latest proposal, with the work done on it here. */
-    record Offer(Propose proposal, Fold fold, Confirm confirm) {}
+    /** An opener's latest proposal, and the answer given to it. */
+    record Offer(Propose proposal, Confirm confirm) {}
 
-    /** A verified blinded combination that is waiting for the blinds. */
-    record Locked(Combination combination, Unblinding unblinding) {}
+    /**
+     * A verified blinded combination that is waiting for the blinds.
+     *
+     * @param unblinding made ahead only where this validator expects to be a witness
+     */
+    record Locked(Combination combination, Openable openable, Optional<Unblinding> unblinding) {}
 
     private record Sign(int opener, Class<?> kind) {}
 
     final ChunkId id;
-    final Chunk chunk;
+    final Source source;
+    /** Every validator, in the order in which they open it and are asked to help with it. */
+    final List<Integer> order;
     /** A bit for each validator whose turn to open it comes before this one's. */
     final long ahead;
 
-    final long checkedNs;
+    final long foundNs;
     final Map<Integer, Offer> offers = new HashMap<>();
 
     /** This validator's shares, kept for a second opener. */
@@ -45,6 +52,9 @@ final class ChunkState {
     /** Whether a verified combination of it is held. */
     boolean held;
 
+    /** Whose combination was last verified. Once one is held, that validator needs no copy. */
+    int provider;
+
     /** When an opener last showed that it was at work on it. */
     long attendedNs = Long.MIN_VALUE;
 
@@ -56,11 +66,15 @@ final class ChunkState {
 
     private final Set<Sign> signs = new HashSet<>();
 
-    ChunkState(ChunkId id, Chunk chunk, long ahead, long checkedNs) {
+    ChunkState(ChunkId id, Source source, List<Integer> order, int self, long foundNs) {
         this.id = id;
-        this.chunk = chunk;
-        this.ahead = ahead;
-        this.checkedNs = checkedNs;
+        this.source = source;
+        this.order = order;
+        this.ahead = order.stream()
+                .takeWhile(other -> other != self)
+                .mapToLong(other -> 1L << other)
+                .sum();
+        this.foundNs = foundNs;
     }
 
     /** Each kind of message counts once from each opener, so that one who never finishes cannot keep others off. */

@@ -2,12 +2,10 @@ package gavel.core.opening;
 
 import gavel.core.Self;
 import gavel.core.lane.FirmLanes;
-import gavel.core.opening.Jobs.Step;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
-import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Opened;
 import gavel.wire.Digest;
@@ -20,60 +18,56 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
- * Divides the firm lanes and the reserves into chunks, and checks each one's proofs. Nothing else makes a {@link
+ * Divides the firm lanes and the reserves into chunks. Nothing else makes a {@link
  * ChunkState}, so no share is ever made of a bid that could still miss the cut.
  */
 final class Chunks {
     private final Self self;
     private final Auction auction;
     private final FirmLanes lanes;
-    private final Jobs jobs;
     private final Turns turns;
     private final Map<Optional<LaneId>, ChunkId> next = new HashMap<>();
-    private final Map<ChunkId, ChunkState> checked = new LinkedHashMap<>();
+    private final Map<ChunkId, ChunkState> found = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> unheld = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> locked = new LinkedHashMap<>();
     private final SortedMap<ChunkId, long[]> amounts = new TreeMap<>();
-    private int found;
     private boolean foundAll;
 
-    Chunks(Self self, Auction auction, FirmLanes lanes, Jobs jobs, Turns turns) {
+    Chunks(Self self, Auction auction, FirmLanes lanes, Turns turns) {
         this.self = self;
         this.auction = auction;
         this.lanes = lanes;
-        this.jobs = jobs;
         this.turns = turns;
     }
 
-    /** Starts checking each chunk that has become whole. */
-    void discover(Consumer<ChunkState> onChecked) {
+    /** The chunks that have become whole since the last call. */
+    List<ChunkState> discover() {
         if (foundAll) {
-            return;
+            return List.of();
         }
+        List<ChunkState> fresh = new ArrayList<>();
         Digest id = auction.id();
         List<Ciphertext> reserves = self.shard() == 0 ? auction.reserves() : List.of();
         for (ChunkId chunk : newlyWhole(Optional.empty(), reserves.size(), true)) {
-            check(chunk, () -> Chunk.ofReserves(self.cluster(), id, chunk, reserves), onChecked);
+            fresh.add(add(chunk, Source.ofReserves(self.cluster(), id, chunk, reserves)));
         }
         for (LaneId lane : lanes.lanes()) {
             List<CheckedBatch> firm = lanes.firm(lane);
             for (ChunkId chunk : newlyWhole(Optional.of(lane), Opened.length(firm), lanes.complete(lane))) {
-                List<CheckedBatch> batches = overlapping(firm, chunk);
-                check(chunk, () -> Chunk.ofBids(self.cluster(), id, chunk, batches), onChecked);
+                fresh.add(add(chunk, Source.ofBids(self.cluster(), id, chunk, firm)));
             }
         }
         foundAll = lanes.complete();
+        return fresh;
     }
 
     Optional<ChunkState> get(ChunkId id) {
-        return Optional.ofNullable(checked.get(id));
+        return Optional.ofNullable(found.get(id));
     }
 
-    /** The checked chunks that have no combination yet, oldest first. It is a live view. */
+    /** The chunks that have no combination yet, oldest first. It is a live view. */
     Collection<ChunkState> unheld() {
         return unheld.values();
     }
@@ -105,14 +99,18 @@ final class Chunks {
         amounts.put(state.id, cents);
     }
 
+    Optional<long[]> amounts(ChunkId id) {
+        return Optional.ofNullable(amounts.get(id));
+    }
+
     /** Whether the cut is known and every chunk of it has a verified combination. */
     boolean allHeld() {
-        return foundAll && checked.size() == found && unheld.isEmpty();
+        return foundAll && unheld.isEmpty();
     }
 
     /** Every amount, once the cut is known and all of it is open. */
     Optional<Opened> opened() {
-        return foundAll && amounts.size() == found ? Optional.of(Opened.of(amounts)) : Optional.empty();
+        return foundAll && amounts.size() == found.size() ? Optional.of(Opened.of(amounts)) : Optional.empty();
     }
 
     private void hold(ChunkState state) {
@@ -133,25 +131,11 @@ final class Chunks {
         return whole;
     }
 
-    private void check(ChunkId id, Supplier<Chunk> check, Consumer<ChunkState> onChecked) {
-        found++;
-        jobs.add(
-                Step.CHECK,
-                self.validator(),
-                id,
-                () -> Jobs.job(check, chunk -> {
-                    ChunkState state = new ChunkState(
-                            id, chunk, turns.ahead(id), self.host().monotonicNs());
-                    checked.put(id, state);
-                    unheld.put(id, state);
-                    onChecked.accept(state);
-                }));
-    }
-
-    private static List<CheckedBatch> overlapping(List<CheckedBatch> firm, ChunkId id) {
-        return firm.stream()
-                .filter(checked -> checked.batch().header().end() > id.start()
-                        && checked.batch().header().first() < id.end())
-                .toList();
+    private ChunkState add(ChunkId id, Source source) {
+        ChunkState state = new ChunkState(
+                id, source, turns.order(id), self.validator(), self.host().monotonicNs());
+        found.put(id, state);
+        unheld.put(id, state);
+        return state;
     }
 }

@@ -1,14 +1,11 @@
 package gavel.core.opening;
 
 import gavel.core.Host;
-import gavel.protocol.opening.ChunkId;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -19,7 +16,6 @@ import java.util.function.Supplier;
  */
 final class Jobs {
     enum Step {
-        CHECK,
         SHARE,
         COMBINE,
         FOLD,
@@ -28,7 +24,14 @@ final class Jobs {
         BLINDS,
         /** Goes ahead of every other line: the whole shard is waiting for it, and no peer can ask for it. */
         UNBLIND,
-        CHECK_KEYS
+        WITNESS,
+        /** Verifying witnesses' signatures. */
+        SIGNATURES;
+
+        /** Whether it does arithmetic on each bid of a chunk. */
+        boolean isHeavy() {
+            return this == SHARE || this == COMBINE || this == FOLD || this == UNBLIND || this == WITNESS;
+        }
     }
 
     /** {@code work} runs on a worker, and {@code then} on the core thread. */
@@ -49,7 +52,9 @@ final class Jobs {
     private final Line urgent;
     private final Supplier<Host.Priority> priority;
     private final SequencedMap<Line, SequencedMap<Record, Plan>> waiting = new LinkedHashMap<>();
-    private final Set<Key> running = new HashSet<>();
+    /** With the time at which each began, the oldest first. */
+    private final SequencedMap<Key, Long> running = new LinkedHashMap<>();
+
     private boolean stopped;
 
     Jobs(Host host, int self, Supplier<Host.Priority> priority) {
@@ -73,7 +78,7 @@ final class Jobs {
     }
 
     boolean isRunning(Step step, int sender, Record subject) {
-        return running.contains(new Key(new Line(step, sender), subject));
+        return running.containsKey(new Key(new Line(step, sender), subject));
     }
 
     /** Whether a new job would have to wait. While one job's end is being handled, its place is already spoken for. */
@@ -88,7 +93,10 @@ final class Jobs {
 
     /** How long a job on a chunk has lately taken, which on a starved machine is far more than its arithmetic. */
     long typicalNs() {
-        return durations.typicalNs();
+        long typicalNs = durations.typicalNs();
+        return typicalNs > 0 || running.isEmpty()
+                ? typicalNs
+                : host.monotonicNs() - running.firstEntry().getValue();
     }
 
     void stop() {
@@ -111,11 +119,11 @@ final class Jobs {
     }
 
     private <T> void start(Key key, Job<T> job) {
-        running.add(key);
         long beganNs = host.monotonicNs();
+        running.put(key, beganNs);
         host.work(priority.get(), job.work(), result -> {
             running.remove(key);
-            if (key.subject() instanceof ChunkId) {
+            if (key.line().step().isHeavy()) {
                 durations.ended(beganNs);
             }
             if (!stopped) {

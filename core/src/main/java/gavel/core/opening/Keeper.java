@@ -12,12 +12,13 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Elements;
-import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.Unblinding;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -26,12 +27,12 @@ import java.util.function.IntFunction;
 
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class Keeper {
-    private static final int MAX_WANTED = 64;
+    private static final int MAX_WANTED = 256;
 
     private sealed interface Verdict {
         record Forged() implements Verdict {}
 
-        record Blinded(Unblinding unblinding) implements Verdict {}
+        record Blinded(Locked locked) implements Verdict {}
 
         record Plain(long[] amounts) implements Verdict {}
     }
@@ -49,25 +50,36 @@ final class Keeper {
     }
 
     static void serve(Self self, int to, Digest auction, ChunkId chunk) {
-        Tables.COMBINATIONS
-                .get(self.store(), auction, chunk)
-                .ifPresent(stored -> self.send(to, new Whole(auction, stored)));
+        stored(self, auction, chunk).ifPresent(whole -> self.send(to, whole));
     }
 
     /** Takes up what an earlier boot stored. It is verified again, like anyone's. */
     void load(ChunkState state) {
-        Tables.COMBINATIONS
-                .get(self.store(), parts.auction(), state.id)
-                .ifPresent(stored -> inbox.put(self.validator(), new Whole(parts.auction(), stored)));
+        stored(self, parts.auction(), state.id).ifPresent(whole -> inbox.put(self.validator(), whole));
+    }
+
+    private static Optional<Whole> stored(Self self, Digest auction, ChunkId chunk) {
+        return Tables.COMBINATIONS
+                .get(self.store(), auction, chunk)
+                .map(combination -> new Whole(
+                        auction,
+                        combination,
+                        Tables.TESTIMONIES.get(
+                                self.store(),
+                                auction,
+                                chunk,
+                                combination.claim().digest())));
     }
 
     /** Does what is now possible about a sender's messages for a chunk. */
     void review(ChunkState state, int sender) {
         if (state.held) {
-            List.of(Propose.class, Proved.class, Whole.class).forEach(kind -> inbox.take(sender, state.id, kind));
-            inbox.take(sender, state.id, Ask.class)
-                    .filter(_ -> sender != self.validator())
-                    .ifPresent(_ -> serve(self, sender, parts.auction(), state.id));
+            List.of(Proved.class, Whole.class).forEach(kind -> inbox.take(sender, state.id, kind));
+            boolean asked = inbox.take(sender, state.id, Ask.class).isPresent();
+            boolean proposed = inbox.take(sender, state.id, Propose.class).isPresent();
+            if ((asked || proposed) && sender != self.validator() && sender != state.provider) {
+                serve(self, sender, parts.auction(), state.id);
+            }
             return;
         }
         if (!parts.jobs().isRunning(Step.FOLD, sender, state.id)) {
@@ -100,34 +112,35 @@ final class Keeper {
                 .or(() -> Optional.ofNullable(state.offers.get(opener)).map(Offer::proposal))
                 .map(Propose::claim)
                 .filter(claim -> claim.digest().equals(proved.claim()))
-                .map(claim ->
-                        new Whole(parts.auction(), new Combination(state.id, proved.form(), claim, proved.proofs())))
+                .map(proved::with)
                 .ifPresentOrElse(
                         whole -> inbox.put(opener, whole),
                         () -> self.send(opener, new Want(parts.auction(), state.id)));
     }
 
     private Optional<Job<?>> accept(ChunkState state, int sender) {
-        Optional<Combination> offered =
-                inbox.peek(sender, state.id, Whole.class).map(Whole::combination);
-        if (state.held || state.accepting || offered.filter(this::isUsable).isEmpty()) {
+        Optional<Whole> offered = inbox.peek(sender, state.id, Whole.class);
+        if (state.held
+                || state.accepting
+                || offered.filter(whole -> isUsable(whole.combination())).isEmpty()) {
             return Optional.empty();
         }
-        inbox.take(sender, state.id, Whole.class);
-        Combination combination = offered.orElseThrow();
-        Optional<Fold> folded = Optional.ofNullable(state.offers.get(sender))
-                .filter(offer -> offer.proposal().claim().equals(combination.claim()))
-                .map(Offer::fold);
-        IntFunction<Element> shareKeys = parts.blinds().shareKeys(combination.form());
+        Whole whole = inbox.take(sender, state.id, Whole.class).orElseThrow();
+        IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
+        int place = Turns.place(state, parts.turns().able());
+        boolean witness = place > 0
+                && place < self.cluster().overlap()
+                && parts.blinds().open().isEmpty();
         state.accepting = true;
-        return Jobs.job(() -> verify(state.chunk, combination, folded, shareKeys), verdict -> {
+        return Jobs.job(() -> verify(state.source, whole, shareKeys, witness), verdict -> {
             state.accepting = false;
+            state.provider = sender;
             switch (verdict) {
                 case Verdict.Forged _ -> parts.turns().caught(sender);
-                case Verdict.Blinded(Unblinding unblinding) ->
-                    keep(state, combination, () -> parts.chunks().lock(state, new Locked(combination, unblinding)));
+                case Verdict.Blinded(Locked locked) ->
+                    keep(whole, () -> parts.chunks().lock(state, locked));
                 case Verdict.Plain(long[] amounts) ->
-                    keep(state, combination, () -> parts.chunks().open(state, amounts));
+                    keep(whole, () -> parts.chunks().open(state, amounts));
             }
             review.accept(state);
         });
@@ -140,24 +153,51 @@ final class Keeper {
                         .allMatch(member -> parts.blinds().admit(member, Form.BLINDED));
     }
 
-    private Verdict verify(
-            Chunk chunk, Combination combination, Optional<Fold> folded, IntFunction<Element> shareKeys) {
-        if (folded.or(() -> chunk.ciphertexts().fold(combination.claim()))
-                .filter(fold -> fold.provesCombination(combination.proofs(), shareKeys))
-                .isEmpty()) {
+    /** A {@code witness} also makes ready to check the keys, which takes that work off the path to the result. */
+    private Verdict verify(Source source, Whole whole, IntFunction<Element> shareKeys, boolean witness) {
+        Optional<Openable> proved = openableIfProved(source, whole, shareKeys);
+        if (proved.isEmpty()) {
             return new Verdict.Forged();
         }
-        Elements elements = combination.claim().elements();
-        return combination.form() == Form.PLAIN
-                ? new Verdict.Plain(chunk.amounts(elements))
-                : new Verdict.Blinded(new Unblinding(
-                        chunk.ciphertexts(), elements, self.host().random()));
+        Openable openable = proved.get();
+        Elements elements = whole.combination().claim().elements();
+        if (whole.form() == Form.PLAIN) {
+            return new Verdict.Plain(source.bodies(openable).amounts(elements));
+        }
+        Optional<Unblinding> unblinding = witness
+                ? Optional.of(new Unblinding(
+                        source.bodies(openable).u(), elements, self.host().random()))
+                : Optional.empty();
+        return new Verdict.Blinded(new Locked(whole.combination(), openable, unblinding));
+    }
+
+    private Optional<Openable> openableIfProved(Source source, Whole whole, IntFunction<Element> shareKeys) {
+        Combination combination = whole.combination();
+        if (whole.testimony().isPresent()) {
+            return whole.testimony()
+                    .filter(word -> word.proves(self.cluster(), parts.auction(), self.shard(), combination, shareKeys))
+                    .map(Testimony::openable)
+                    .filter(openable -> openable.size() == source.size());
+        }
+        Chunk chunk = source.checked();
+        return chunk.ciphertexts()
+                .fold(combination.claim())
+                .filter(fold -> fold.provesCombination(combination.proofs(), shareKeys))
+                .map(_ -> chunk.bodies().openable());
     }
 
     /** The blinds may have opened while it was being verified, so it is judged once more. */
-    private void keep(ChunkState state, Combination combination, Runnable hold) {
+    private void keep(Whole whole, Runnable hold) {
+        Combination combination = whole.combination();
         if (isUsable(combination)) {
-            Tables.keep(self.store(), Tables.COMBINATIONS, combination, parts.auction(), state.id);
+            whole.testimony()
+                    .ifPresent(testimony -> Tables.TESTIMONIES.put(
+                            self.store(),
+                            testimony,
+                            parts.auction(),
+                            whole.chunk(),
+                            combination.claim().digest()));
+            Tables.keep(self.store(), Tables.COMBINATIONS, combination, parts.auction(), whole.chunk());
             hold.run();
         }
     }

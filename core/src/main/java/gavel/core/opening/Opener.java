@@ -2,7 +2,6 @@ package gavel.core.opening;
 
 import gavel.protocol.opening.ChunkId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Decides which chunks this validator opens: those whose first turn it has, and those that others have left. */
 final class Opener {
-    /** Each attempt holds every validator's shares of its chunk: 0.7 MB with 21 validators. */
+    /** Each attempt holds up to every validator's shares of its chunk: 0.7 MB with 21 validators. */
     private static final int MAX_ATTEMPTS = 16;
 
     private static final int MAX_TAKEN_OVER = 8;
@@ -22,13 +21,10 @@ final class Opener {
     private final Parts parts;
     private final Consumer<ChunkState> review;
     private final Map<ChunkId, Attempt> attempts = new LinkedHashMap<>();
-    private final long[] suspectUntilNs;
 
     Opener(Parts parts, Consumer<ChunkState> review) {
         this.parts = parts;
         this.review = review;
-        this.suspectUntilNs = new long[parts.self().cluster().size() + 1];
-        Arrays.fill(suspectUntilNs, Long.MIN_VALUE);
     }
 
     Optional<Attempt> attempt(ChunkId chunk) {
@@ -55,13 +51,15 @@ final class Opener {
         due.sort(Comparator.comparingInt(state -> Turns.place(state, able)));
         for (ChunkState state : due) {
             if (attempts.size() < (Turns.place(state, able) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
-                attempts.put(state.id, new Attempt(parts, state, suspectUntilNs, review));
+                Attempt attempt = new Attempt(parts, state, review);
+                attempts.put(state.id, attempt);
+                attempt.step();
             }
         }
     }
 
     void tick() {
-        List.copyOf(attempts.values()).forEach(Attempt::tick);
+        List.copyOf(attempts.values()).forEach(Attempt::step);
     }
 
     /** Each opener ahead that is already at work makes the wait longer, so that openers do not pile up on one chunk. */

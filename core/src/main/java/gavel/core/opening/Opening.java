@@ -14,6 +14,7 @@ import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.WantRelease;
+import gavel.core.message.OpeningMessage.Witnessed;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
@@ -34,10 +35,10 @@ import org.jspecify.annotations.Nullable;
  * Opens one auction's cut in one process. {@link Gate} holds every rule about when a share may be made.
  *
  * <ol>
- *   <li>During bidding, {@link Chunks} checks the ciphertexts. {@link Opener} combines blinded shares of this
+ *   <li>During bidding, {@link Chunks} divides the lanes. {@link Opener} combines blinded shares of this
  *       validator's part of them, {@link Sharer} helps the other openers, and {@link Keeper} verifies all the results.
  *   <li>When the whole cut is through, {@link Unlocker} votes for the unlock.
- *   <li>After the unlock, {@link Releaser} opens the blinds and {@link Unblinder} takes them off.
+ *   <li>After the unlock, {@link Releaser} opens the blinds and {@link Unblinder} takes them off, before {@link Witnesses}.
  *   <li>A chunk with a wrong blind in it goes through the first step again, in plain form.
  * </ol>
  */
@@ -56,6 +57,7 @@ public final class Opening {
     private final Opener opener;
     private final Unlocker unlocker;
     private final Releaser releaser;
+    private final Witnesses witnesses;
     private final Unblinder unblinder;
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
@@ -74,18 +76,28 @@ public final class Opening {
 
         Jobs jobs = new Jobs(self.host(), self.validator(), this::priority);
         Turns turns = new Turns(self, auction, jobs);
-        Chunks chunks = new Chunks(self, auction, lanes, jobs, turns);
+        Chunks chunks = new Chunks(self, auction, lanes, turns);
         Blinds blinds = new Blinds(self, auction);
         Inbox inbox = new Inbox(
                 self.cluster().size(),
                 message -> message.form() == Form.BLINDED || blinds.open().isPresent());
-        parts = new Parts(self, auction.id(), blinds, new Gate(self, key, auction, blinds), turns, jobs, inbox, chunks);
+        parts = new Parts(
+                self,
+                auction.id(),
+                blinds,
+                new Gate(self, key, auction, blinds),
+                turns,
+                new Laggards(self),
+                jobs,
+                inbox,
+                chunks);
         sharer = new Sharer(parts, this::review);
         keeper = new Keeper(parts, this::progress);
         opener = new Opener(parts, this::review);
         unlocker = new Unlocker(parts, auction, submit);
         releaser = new Releaser(parts, auction, this::onBlindsOpen);
-        unblinder = new Unblinder(parts, this::progress);
+        witnesses = new Witnesses(parts);
+        unblinder = new Unblinder(parts, witnesses, this::progress);
     }
 
     /** Whether the store has a whole opening of the auction, with the batches under it. */
@@ -115,10 +127,9 @@ public final class Opening {
             return;
         }
         parts.blinds().refresh();
-        parts.chunks().discover(state -> {
-            keeper.load(state);
-            progress(state);
-        });
+        List<ChunkState> found = parts.chunks().discover();
+        found.forEach(keeper::load);
+        found.forEach(this::review);
         Conditions now = new Conditions(
                 parts.blinds().logged(),
                 parts.blinds().form(),
@@ -129,8 +140,8 @@ public final class Opening {
             conditions = now;
             parts.turns().restart();
             reviewInbox();
-            opener.advance();
         }
+        opener.advance();
         releaser.advance();
         conclude();
     }
@@ -144,8 +155,9 @@ public final class Opening {
             case Want want -> serve(self, from, want);
             case WantRelease _ -> releaser.onWant(sender);
             case Held held -> unlocker.onHeld(sender, held);
-            case OfChunk _, Release _ when parts.turns().isLiar(sender) -> {}
+            case OfChunk _, Release _, Witnessed _ when parts.turns().isLiar(sender) -> {}
             case Release release -> releaser.onRelease(sender, release);
+            case Witnessed witnessed -> witnesses.onWitnessed(sender, witnessed);
             case Shared shared -> opener.attempt(shared.chunk()).ifPresent(attempt -> attempt.onShared(sender, shared));
             case Confirm confirm ->
                 opener.attempt(confirm.chunk()).ifPresent(attempt -> attempt.onConfirm(sender, confirm));
@@ -244,14 +256,14 @@ public final class Opening {
 
     private boolean isWaiting() {
         boolean combining = parts.blinds().suffice() && !parts.chunks().unheld().isEmpty();
-        return !stopped && opened == null && (combining || parts.turns().hurried());
+        return !stopped && (opened == null ? combining || parts.turns().hurried() : !witnesses.isIdle());
     }
 
     private boolean tick() {
         if (isWaiting()) {
             advance();
             unblinder.takeOver();
-            opener.advance();
+            witnesses.tick();
             opener.tick();
             keeper.fetchOverdue();
             releaser.tick();

@@ -1,15 +1,18 @@
 package gavel.core.opening;
 
+import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.opening.ChunkState.Offer;
-import gavel.core.opening.Gate.Confirmation;
 import gavel.core.opening.Gate.Permit;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
+import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Testimony;
+import gavel.wire.Digest;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -54,7 +57,7 @@ final class Sharer {
         return parts.gate()
                 .permit(form)
                 .filter(_ -> !state.held && state.shared == null)
-                .flatMap(permit -> Jobs.job(() -> permit.shares(state.chunk), shares -> {
+                .flatMap(permit -> Jobs.job(() -> permit.shares(state.source.checked()), shares -> {
                     state.shared = new Shared(parts.auction(), state.id, form, shares);
                     review.accept(state);
                 }));
@@ -67,20 +70,42 @@ final class Sharer {
             return Optional.empty();
         }
         Propose propose = inbox.take(opener, state.id, Propose.class).orElseThrow();
-        return Jobs.job(() -> permit.get().confirm(state.chunk, propose.claim()), confirmation -> {
+        return Jobs.job(() -> confirm(state, propose, permit.get()), confirmation -> {
             confirmation.ifPresentOrElse(
-                    made -> answer(state, opener, propose, made),
+                    made -> answer(state, opener, new Offer(propose, made)),
                     () -> parts.turns().caught(opener));
             review.accept(state);
         });
     }
 
-    private void answer(ChunkState state, int opener, Propose propose, Confirmation made) {
-        if (!state.held) {
-            Confirm confirm = new Confirm(
-                    parts.auction(), state.id, propose.form(), propose.claim().digest(), made.proof());
-            state.offers.put(opener, new Offer(propose, made.fold(), confirm));
-            parts.self().send(opener, confirm);
+    private Optional<Confirm> confirm(ChunkState state, Propose propose, Permit permit) {
+        Chunk chunk = state.source.checked();
+        Digest claim = propose.claim().digest();
+        Self self = parts.self();
+        return permit.confirm(chunk, propose.claim()).map(made -> {
+            Digest statement = Testimony.statement(
+                    parts.auction(),
+                    self.shard(),
+                    state.id,
+                    claim,
+                    chunk.bodies().openable(),
+                    made.fold().sums());
+            return new Confirm(
+                    parts.auction(),
+                    state.id,
+                    propose.form(),
+                    claim,
+                    made.proof(),
+                    self.identity().sign(statement));
+        });
+    }
+
+    private void answer(ChunkState state, int opener, Offer offer) {
+        if (state.held) {
+            Keeper.serve(parts.self(), opener, parts.auction(), state.id);
+        } else {
+            state.offers.put(opener, offer);
+            parts.self().send(opener, offer.confirm());
         }
     }
 }

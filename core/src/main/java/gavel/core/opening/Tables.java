@@ -7,6 +7,7 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ public final class Tables {
 
     /** By auction and chunk. Each was verified before it was stored. */
     static final Table<Combination> COMBINATIONS = new Table<>("opening.combination", Combination.class);
+
+    /** By auction, chunk and the digest of the claim. Release 1.0 stored none. */
+    static final Table<Testimony> TESTIMONIES = new Table<>("opening.testimony", Testimony.class);
 
     /** By auction. */
     static final Table<OpenBlinds> BLINDS = new Table<>("opening.blinds", OpenBlinds.class);

@@ -6,6 +6,9 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Domain;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Whose turn it is to open a chunk. Each chunk has its own order of validators, so the chunks of one that fails spread
@@ -16,8 +19,8 @@ final class Turns {
     private static final long RETRY_NS = Duration.ofMillis(250).toNanos();
     private static final long EARLY_RETRY_NS = Duration.ofSeconds(2).toNanos();
     private static final long MAX_PATIENCE_NS = Duration.ofSeconds(5).toNanos();
-    /** A chunk takes five jobs, one after another, and not all are alike. */
-    private static final int JOBS_FOR_A_CHUNK = 10;
+    /** A chunk takes four jobs, one after another, and not all are alike. */
+    private static final int JOBS_FOR_A_CHUNK = 8;
 
     private final Self self;
     private final Auction auction;
@@ -34,19 +37,19 @@ final class Turns {
         restart();
     }
 
-    /** A bit for each validator that comes before this one. First turns go round evenly, and the rest are by hash. */
-    long ahead(ChunkId id) {
+    /** Every validator once. First turns go round evenly, and the rest are by hash. */
+    List<Integer> order(ChunkId id) {
         int size = self.cluster().size();
         int first = Math.floorMod(id.lane().map(LaneId::owner).orElse(0) + id.index(), size) + 1;
-        if (first == self.validator()) {
-            return 0;
-        }
-        long own = ORDER.hash(id, self.validator()).w0();
-        long ahead = 1L << first;
-        for (int other = 1; other <= size; other++) {
-            ahead |= ORDER.hash(id, other).w0() < own ? 1L << other : 0;
-        }
-        return ahead;
+        long[] lots = IntStream.rangeClosed(1, size)
+                .mapToLong(validator -> validator == first
+                        ? Long.MIN_VALUE
+                        : ORDER.hash(id, validator).w0())
+                .toArray();
+        return IntStream.rangeClosed(1, size)
+                .boxed()
+                .sorted(Comparator.comparingLong(validator -> lots[validator - 1]))
+                .toList();
     }
 
     /** A bit for each validator that can be expected to take its turn. */
@@ -104,6 +107,6 @@ final class Turns {
 
     /** Since when the chunk could have been worked on. */
     long readyNs(ChunkState state) {
-        return Math.max(sinceNs, state.checkedNs);
+        return Math.max(sinceNs, state.foundNs);
     }
 }

@@ -1,13 +1,17 @@
 package gavel.core.opening;
 
-import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Keys;
+import gavel.core.message.OpeningMessage.Unsealed;
+import gavel.core.message.OpeningMessage.Witnessed;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Scalar;
+import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.Unblinding;
+import gavel.protocol.opening.Bodies;
 import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
 import java.time.Duration;
@@ -18,7 +22,7 @@ import java.util.function.Consumer;
 
 /**
  * Turns W into amounts once the blinds are open. Computing K costs several times as much as checking it, so each
- * validator computes its own part and checks the rest. It needs nobody: whatever does not come, it computes itself.
+ * validator computes its own part, checks the keys for which it is one of the {@link Witnesses}, and takes their word for the rest. It needs nobody: whatever does not come, it computes itself.
  */
 final class Unblinder {
     /** How long each validator ahead of this one is given at least, once no more keys are arriving. */
@@ -26,27 +30,25 @@ final class Unblinder {
 
     private static final long MAX_TURN_NS = Duration.ofSeconds(1).toNanos();
     /** On a starved machine a turn is as long as so many checks of keys, which is about one computation of them. */
-    private static final int JOBS_IN_A_TURN = 6;
+    private static final int JOBS_IN_A_TURN = 4;
     /** A liar could send its keys one at a time, so arrivals put off the first turn only for so long. */
     private static final int MAX_TURNS_PUT_OFF = 5;
 
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
-    private record Unblinded(Elements keys, long[] amounts) {}
+    private record Unblinded(Elements keys, long[] amounts, Signature endorsement) {}
 
     private final Parts parts;
     private final Self self;
-    private final List<Peer> others;
+    private final Witnesses witnesses;
     private final Consumer<ChunkState> onProgress;
     private long arrivedNs = Long.MIN_VALUE;
 
-    Unblinder(Parts parts, Consumer<ChunkState> onProgress) {
+    Unblinder(Parts parts, Witnesses witnesses, Consumer<ChunkState> onProgress) {
         this.parts = parts;
         this.self = parts.self();
-        this.others = self.shardPeers().stream()
-                .filter(peer -> !peer.equals(self.peer()))
-                .toList();
+        this.witnesses = witnesses;
         this.onProgress = onProgress;
     }
 
@@ -77,13 +79,17 @@ final class Unblinder {
         }
     }
 
-    /** Looks at a sender's keys for a chunk that has a combination here. */
+    /** Looks at a sender's keys or amounts for a chunk that has a combination here. */
     void review(ChunkState state, int sender) {
         if (state.locked == null) {
-            parts.inbox().take(sender, state.id, Keys.class);
-        } else if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
+            parts.inbox().take(sender, state.id, Unsealed.class);
+        } else if (parts.inbox().peek(sender, state.id, Unsealed.class).isPresent()) {
             arrivedNs = parts.nowNs();
-            parts.jobs().add(Step.CHECK_KEYS, sender, state.id, () -> check(state, sender));
+            parts.jobs().add(Step.SIGNATURES, sender, state.id, () -> believe(state, sender));
+        }
+        if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
+            arrivedNs = state.locked == null ? arrivedNs : parts.nowNs();
+            parts.jobs().add(Step.WITNESS, sender, state.id, () -> witness(state, sender));
         }
     }
 
@@ -107,29 +113,66 @@ final class Unblinder {
         state.accepting = true;
         return Jobs.job(
                 () -> {
-                    Elements keys = locked.unblinding().keys(blind(locked, blinds));
-                    return new Unblinded(keys, state.chunk.amounts(keys));
+                    Bodies bodies = state.source.bodies(locked.openable());
+                    Elements keys = Unblinding.keys(
+                            bodies.u(), locked.combination().claim().elements(), blind(locked, blinds));
+                    return unblinded(state, bodies, keys);
                 },
                 done -> {
                     if (place <= LAST_PLACE_TO_SEND && self.active()) {
-                        self.host().send(others, new Keys(parts.auction(), state.id, done.keys()));
+                        witnesses.call(state, done.keys(), done.amounts(), done.endorsement());
                     }
                     finish(state, Optional.of(done.amounts()));
                 });
     }
 
-    private Optional<Job<?>> check(ChunkState state, int sender) {
-        Locked locked = state.locked;
-        if (locked == null || state.accepting) {
+    /** A chunk that is already open here needs no look at the keys: the signature is on the amounts. */
+    private Optional<Job<?>> witness(ChunkState state, int sender) {
+        if (state.accepting) {
             return Optional.empty();
         }
-        return parts.inbox().take(sender, state.id, Keys.class).map(Keys::keys).flatMap(keys -> {
-            OpenBlinds blinds = parts.blinds().open().orElseThrow();
+        Locked locked = state.locked;
+        return parts.inbox()
+                .take(sender, state.id, Keys.class)
+                .flatMap(keys -> locked != null
+                        ? check(state, sender, locked, keys.keys())
+                        : parts.chunks()
+                                .amounts(state.id)
+                                .flatMap(amounts -> Jobs.job(
+                                        () -> witnesses.endorse(state.id, amounts),
+                                        endorsement -> answer(state, sender, endorsement))));
+    }
+
+    private Optional<Job<?>> check(ChunkState state, int sender, Locked locked, Elements keys) {
+        OpenBlinds blinds = parts.blinds().open().orElseThrow();
+        state.accepting = true;
+        return Jobs.job(() -> check(state, locked, keys, blind(locked, blinds)), right -> {
+            right.ifPresentOrElse(
+                    done -> answer(state, sender, done.endorsement()),
+                    () -> parts.turns().caught(sender));
+            finish(state, right.map(Unblinded::amounts));
+        });
+    }
+
+    private Optional<Unblinded> check(ChunkState state, Locked locked, Elements keys, Scalar blind) {
+        Bodies bodies = state.source.bodies(locked.openable());
+        Unblinding unblinding = locked.unblinding()
+                .orElseGet(() -> new Unblinding(
+                        bodies.u(),
+                        locked.combination().claim().elements(),
+                        self.host().random()));
+        return unblinding.gives(keys, blind) ? Optional.of(unblinded(state, bodies, keys)) : Optional.empty();
+    }
+
+    private Optional<Job<?>> believe(ChunkState state, int sender) {
+        if (state.locked == null || state.accepting) {
+            return Optional.empty();
+        }
+        return parts.inbox().take(sender, state.id, Unsealed.class).flatMap(unsealed -> {
             state.accepting = true;
             return Jobs.job(
-                    () -> Optional.of(keys)
-                            .filter(_ -> locked.unblinding().gives(keys, blind(locked, blinds)))
-                            .map(state.chunk::amounts),
+                    () -> Optional.of(unsealed.cents().amounts())
+                            .filter(amounts -> amounts.length == state.source.size() && witnesses.vouchFor(unsealed)),
                     amounts -> {
                         if (amounts.isEmpty()) {
                             parts.turns().caught(sender);
@@ -137,6 +180,15 @@ final class Unblinder {
                         finish(state, amounts);
                     });
         });
+    }
+
+    private Unblinded unblinded(ChunkState state, Bodies bodies, Elements keys) {
+        long[] amounts = bodies.amounts(keys);
+        return new Unblinded(keys, amounts, witnesses.endorse(state.id, amounts));
+    }
+
+    private void answer(ChunkState state, int asker, Signature endorsement) {
+        self.send(asker, new Witnessed(parts.auction(), state.id, endorsement));
     }
 
     private void finish(ChunkState state, Optional<long[]> amounts) {

@@ -16,26 +16,36 @@ import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
 import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.Shared;
+import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.WantRelease;
 import gavel.core.message.OpeningMessage.Whole;
+import gavel.core.message.OpeningMessage.Witnessed;
 import gavel.core.opening.Openings.Sent;
 import gavel.crypto.group.Element;
+import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Openable;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.opening.Testimony;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,15 +54,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpeningTest {
     static final Day DAY = new Day(5, 7, 75);
 
+    private static final Signature NO_SIGNATURE = Signature.fromBytes(new byte[Signature.SIZE]);
+
     private final Openings all = new Openings(DAY, 1);
 
     @Test
     void opensEverythingWithOneOpenerForEachChunk() {
         all.close();
         all.assertOpensWithin(ofMillis(400));
-        assertThat(all.sent(Proved.class).stream()
-                        .filter(sent -> sent.to() == 1)
-                        .map(sent -> ((Proved) sent.message()).chunk()))
+        assertThat(onceForEachSender(Proved.class).map(message -> ((Proved) message).chunk()))
                 .hasSize(6)
                 .doesNotHaveDuplicates();
     }
@@ -62,10 +72,7 @@ class OpeningTest {
         all.living().forEach(member -> member.host.starve(200));
         all.close();
         all.assertOpensWithin(ofSeconds(30));
-        assertThat(all.sent(Propose.class).stream()
-                        .filter(sent -> sent.to() == 1)
-                        .distinct())
-                .hasSizeLessThanOrEqualTo(7);
+        assertThat(onceForEachSender(Propose.class)).hasSizeLessThanOrEqualTo(7);
     }
 
     @Test
@@ -196,7 +203,7 @@ class OpeningTest {
             if (message instanceof Confirm c) {
                 ShareProof p = c.proof();
                 var forged = new ShareProof(p.validator(), Element.GENERATOR, p.a(), p.b(), p.f());
-                return new Confirm(c.auction(), c.chunk(), c.form(), c.claim(), forged);
+                return new Confirm(c.auction(), c.chunk(), c.form(), c.claim(), forged, c.endorsement());
             }
             return message;
         });
@@ -205,10 +212,85 @@ class OpeningTest {
     @Test
     void aWrongCombinationIsNeverAccepted() {
         lie(message -> switch (message) {
-            case Proved p ->
-                new Whole(p.auction(), new Combination(p.chunk(), p.form(), wrong(proposed(p)), p.proofs()));
+            case Proved p -> p.with(wrong(proposed(p)));
+            case Whole w -> new Whole(w.auction(), wrong(w.combination()), w.testimony());
             default -> message;
         });
+    }
+
+    @Test
+    void aWrongCombinationWithNoTestimonyIsNeverAccepted() {
+        lie(message -> message instanceof Whole w
+                ? new Whole(w.auction(), wrong(w.combination()), Optional.empty())
+                : message);
+    }
+
+    @Test
+    void combinationsWithNoTestimonyAreCheckedInFull() {
+        all.tamper = sent -> sent.message() instanceof Whole w
+                ? new Sent(sent.from(), sent.to(), new Whole(w.auction(), w.combination(), Optional.empty()))
+                : sent;
+        all.close();
+        all.assertOpensWithin(ofMillis(400));
+    }
+
+    @Test
+    void liarsCannotTestifyThatOtherCiphertextsAreValid() {
+        lie(message -> {
+            if (message instanceof Whole(var auction, var combination, var testimony)) {
+                Testimony real = testimony.orElseThrow();
+                int size = real.openable().size();
+                var moved = new Openable(
+                        size,
+                        IntStream.range(0, size - real.openable().count())
+                                .boxed()
+                                .toList());
+                Digest statement = Testimony.statement(
+                        auction, 0, combination.chunk(), combination.claim().digest(), moved, real.sums());
+                return new Whole(
+                        auction, combination, Optional.of(new Testimony(moved, real.sums(), byLiars(statement, 5))));
+            }
+            return message;
+        });
+    }
+
+    @Test
+    void membersWhoSignSomethingElseAreFoundOut() {
+        lie(message -> message instanceof Confirm c
+                ? new Confirm(c.auction(), c.chunk(), c.form(), c.claim(), c.proof(), NO_SIGNATURE)
+                : message);
+    }
+
+    @Test
+    void witnessesWhoSignSomethingElseAreReplaced() {
+        lie(message -> message instanceof Witnessed w ? new Witnessed(w.auction(), w.chunk(), NO_SIGNATURE) : message);
+    }
+
+    @Test
+    void silentWitnessesAreReplaced() {
+        lie(message -> message instanceof Witnessed ? null : message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void amountsThatOnlyLiarsSignedAreNeverAccepted(int signatures) {
+        lie(message -> {
+            if (message instanceof Unsealed u) {
+                Cents zeros = Cents.of(new long[u.cents().amounts().length]);
+                return new Unsealed(
+                        u.auction(), u.chunk(), zeros, byLiars(zeros.statement(u.auction(), 0, u.chunk()), signatures));
+            }
+            return message;
+        });
+    }
+
+    @Test
+    void onACalmDayOnlyAQuorumSharesAChunkAndOnlyItsWitnessesSeeItsKeys() {
+        all.close();
+        all.assertOpensWithin(ofMillis(400));
+        assertThat(all.sent(Shared.class)).hasSize(6 * DAY.cluster.quorum());
+        assertThat(all.sent(Confirm.class)).hasSize(6 * DAY.cluster.quorum());
+        assertThat(all.sent(Keys.class)).hasSize(6 * (DAY.cluster.overlap() - 1));
     }
 
     @Test
@@ -295,8 +377,28 @@ class OpeningTest {
         return new Elements(packed);
     }
 
+    private static Combination wrong(Combination right) {
+        return new Combination(right.chunk(), right.form(), wrong(right.claim()), right.proofs());
+    }
+
+    /** True signatures of the two liars, repeated to make up the number. */
+    private static List<Endorsement> byLiars(Digest statement, int count) {
+        return IntStream.range(0, count)
+                .map(i -> 2 + i % 2)
+                .mapToObj(liar ->
+                        new Endorsement(liar, DAY.identities.get(liar - 1).sign(statement)))
+                .toList();
+    }
+
     private static Claim wrong(Claim claim) {
         return new Claim(claim.key(), wrong(claim.elements()));
+    }
+
+    private Stream<OpeningMessage> onceForEachSender(Class<? extends OpeningMessage> kind) {
+        return all.sent(kind).stream()
+                .map(sent -> new Sent(sent.from(), 0, sent.message()))
+                .distinct()
+                .map(Sent::message);
     }
 
     private void assertOnlyBlinded() {

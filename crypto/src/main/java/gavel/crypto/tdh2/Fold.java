@@ -19,6 +19,18 @@ import java.util.function.IntFunction;
 public final class Fold {
     private static final Domain WEIGHTS = new Domain("tdh2-fold");
 
+    /**
+     * A fold without its ciphertexts, for one who takes others' word that it was folded right. No share can be made of
+     * it, because its U could be anything.
+     */
+    public record Sums(Digest id, Element u, Element v) {
+        /** As {@link Fold#provesCombination}, if these are the sums of a claim that names {@code claimedKey}. */
+        public boolean provesCombination(
+                ThresholdKey key, Element claimedKey, List<ShareProof> proofs, IntFunction<Element> shareKeys) {
+            return new Fold(key, claimedKey, this).provesCombination(proofs, shareKeys);
+        }
+    }
+
     private final ThresholdKey key;
     private final Element claimedKey;
     private final Digest seed;
@@ -34,6 +46,19 @@ public final class Fold {
         List<Scalar> weights = Weights.derive(seed.bytes(), count);
         u = checked.points().weightedSum(weights).element();
         v = claimedPoints.weightedSum(weights).element();
+    }
+
+    private Fold(ThresholdKey key, Element claimedKey, Sums sums) {
+        this.key = key;
+        this.claimedKey = claimedKey;
+        seed = sums.id();
+        count = 0;
+        u = sums.u();
+        v = sums.v();
+    }
+
+    public Sums sums() {
+        return new Sums(seed, u, v);
     }
 
     /** Names the ciphertexts and the claim. */

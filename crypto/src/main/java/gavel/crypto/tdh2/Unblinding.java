@@ -12,30 +12,28 @@ import java.util.random.RandomGenerator;
  * weights are taken now, so that checking someone else's K = W - zu then costs one short term for each ciphertext.
  */
 public final class Unblinding {
-    private final CheckedCiphertexts ciphertexts;
-    private final Elements blinded;
+    private final int count;
     private final byte[] seed = new byte[32];
     private final Elements sums;
 
     /** {@code random} must be fit for secrets: whoever knows the weights can pass off wrong keys. */
-    public Unblinding(CheckedCiphertexts ciphertexts, Elements blinded, RandomGenerator random) {
-        this.ciphertexts = ciphertexts;
-        this.blinded = blinded;
+    public Unblinding(Elements u, Elements blinded, RandomGenerator random) {
+        count = blinded.size();
         random.nextBytes(seed);
-        List<Scalar> weights = Weights.derive(seed, blinded.size());
+        List<Scalar> weights = Weights.derive(seed, count);
         sums = Elements.of(Group.standard()
-                .concat(List.of(ciphertexts.points().weightedSum(weights), points().weightedSum(weights))));
+                .concat(List.of(points(u).weightedSum(weights), points(blinded).weightedSum(weights))));
     }
 
     /** Computes the keys, at the cost of one multiplication each. */
-    public Elements keys(Scalar blind) {
-        return Elements.of(ciphertexts.unblind(points(), blind));
+    public static Elements keys(Elements u, Elements blinded, Scalar blind) {
+        return Elements.of(points(blinded).subtract(points(u).multiply(blind)));
     }
 
     /** Whether {@link #keys} would give these. */
     public boolean gives(Elements keys, Scalar blind) {
         Points expected = Group.standard().decode(sums.packed()).weightedSum(List.of(blind.negate(), Scalar.ONE));
-        return keys.decode(blinded.size())
+        return keys.decode(count)
                 .filter(points -> points.weightedSum(Weights.derive(seed, points.size()))
                         .subtract(expected)
                         .identities()
@@ -43,7 +41,7 @@ public final class Unblinding {
                 .isPresent();
     }
 
-    private Points points() {
-        return Group.standard().decode(blinded.packed());
+    private static Points points(Elements valid) {
+        return Group.standard().decode(valid.packed());
     }
 }

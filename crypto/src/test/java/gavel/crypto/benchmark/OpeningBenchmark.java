@@ -127,12 +127,12 @@ public class OpeningBenchmark {
 
     @Benchmark
     public Unblinding prepareUnblinding() {
-        return new Unblinding(checked, claim.elements(), random);
+        return new Unblinding(checked.u(), claim.elements(), random);
     }
 
     @Benchmark
     public Elements computeKeys() {
-        return unblinding.keys(blind);
+        return Unblinding.keys(checked.u(), claim.elements(), blind);
     }
 
     @Benchmark

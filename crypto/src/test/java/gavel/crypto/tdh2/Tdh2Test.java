@@ -186,13 +186,13 @@ class Tdh2Test {
                 .toList()));
         assertThat(opened(w)).isZero();
 
-        Unblinding unblinding = new Unblinding(checked, w, random);
+        Unblinding unblinding = new Unblinding(checked.u(), w, random);
         Scalar z = quorum.combineScalars(
                 range(3, 16).stream().map(j -> share(j).blind(Digest.ZERO)).toList());
         Scalar ofAnotherAuction = quorum.combineScalars(
                 range(3, 16).stream().map(j -> share(j).blind(labels.get(1))).toList());
-        assertThat(opened(unblinding.keys(ofAnotherAuction))).isZero();
-        Elements keys = unblinding.keys(z);
+        assertThat(opened(Unblinding.keys(checked.u(), w, ofAnotherAuction))).isZero();
+        Elements keys = Unblinding.keys(checked.u(), w, z);
         assertThat(opened(keys)).isEqualTo(COUNT);
         assertThat(unblinding.gives(keys, z)).isTrue();
         assertThat(unblinding.gives(replaceOne(keys), z)).isFalse();

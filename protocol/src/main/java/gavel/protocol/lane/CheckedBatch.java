@@ -17,17 +17,12 @@ public record CheckedBatch(StampedBatch batch, byte[] slots, BitSet wellSigned) 
     /** Checks the batches together, which costs less than one by one. */
     public static List<CheckedBatch> check(List<StampedBatch> batches) {
         SignatureBatch signatures = new SignatureBatch();
-        List<byte[]> slots = new ArrayList<>();
-        for (StampedBatch batch : batches) {
-            Entries entries = batch.entries();
-            byte[] packed = new byte[entries.count() * Digest.SIZE];
+        List<byte[]> slots = batches.stream().map(CheckedBatch::slots).toList();
+        for (int b = 0; b < batches.size(); b++) {
+            Entries entries = batches.get(b).entries();
             for (int i = 0; i < entries.count(); i++) {
-                Digest slot =
-                        entries.slot(batch.header().auction(), batch.header().shard(), i);
-                slot.write(packed, i * Digest.SIZE);
-                entries.addSignature(signatures, slot, i);
+                entries.addSignature(signatures, Digest.read(slots.get(b), i * Digest.SIZE), i);
             }
-            slots.add(packed);
         }
         BitSet valid = signatures.verify();
         List<CheckedBatch> checked = new ArrayList<>();
@@ -40,7 +35,27 @@ public record CheckedBatch(StampedBatch batch, byte[] slots, BitSet wellSigned) 
         return checked;
     }
 
+    /** A batch in which enough others have found every signature good. */
+    public static CheckedBatch vouchedFor(StampedBatch batch) {
+        BitSet all = new BitSet();
+        all.set(0, batch.entries().count());
+        return new CheckedBatch(batch, slots(batch), all);
+    }
+
     public Digest slot(int index) {
         return Digest.read(slots, index * Digest.SIZE);
+    }
+
+    public boolean allWellSigned() {
+        return wellSigned.cardinality() == batch.entries().count();
+    }
+
+    private static byte[] slots(StampedBatch batch) {
+        Entries entries = batch.entries();
+        byte[] packed = new byte[entries.count() * Digest.SIZE];
+        for (int i = 0; i < entries.count(); i++) {
+            entries.slot(batch.header().auction(), batch.header().shard(), i).write(packed, i * Digest.SIZE);
+        }
+        return packed;
     }
 }

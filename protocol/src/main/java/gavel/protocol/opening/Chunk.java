@@ -12,7 +12,6 @@ import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.wire.Digest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -23,10 +22,8 @@ import java.util.List;
  */
 public final class Chunk {
     private final Digest auction;
-    private final int size;
     private final CheckedCiphertexts ciphertexts;
-    private final BitSet openable = new BitSet();
-    private final byte[] bodies;
+    private final Bodies bodies;
 
     /** Gathers a run, one position after another. */
     static final class Builder {
@@ -67,15 +64,14 @@ public final class Chunk {
 
     private Chunk(Builder from, CheckedCiphertexts ciphertexts) {
         this.auction = from.auction;
-        this.size = from.size;
         this.ciphertexts = ciphertexts;
-        this.bodies = new byte[ciphertexts.validCount() * Amounts.SIZE];
-        int offset = 0;
-        for (int i : ciphertexts.valid().stream().toArray()) {
-            openable.set(from.positions.get(i));
-            System.arraycopy(from.sealed.get(i).body(), 0, bodies, offset, Amounts.SIZE);
-            offset += Amounts.SIZE;
-        }
+        BitSet open = new BitSet();
+        int[] indexAt = new int[from.size];
+        ciphertexts.valid().stream().forEach(i -> {
+            open.set(from.positions.get(i));
+            indexAt[from.positions.get(i)] = i;
+        });
+        this.bodies = new Bodies(Openable.of(from.size, open), position -> from.sealed.get(indexAt[position]));
     }
 
     /** Checks the entries that fall in {@code id}, given consecutive batches of its lane that have all of them. */
@@ -112,14 +108,12 @@ public final class Chunk {
         return ciphertexts;
     }
 
+    public Bodies bodies() {
+        return bodies;
+    }
+
     /** The cents at each position, or {@link Amounts#UNOPENABLE}, given the verified K of each valid ciphertext. */
     public long[] amounts(Elements keys) {
-        long[] amounts = new long[size];
-        Arrays.fill(amounts, Amounts.UNOPENABLE);
-        for (int at = openable.nextSetBit(0), i = 0; at >= 0; at = openable.nextSetBit(at + 1), i++) {
-            byte[] body = Arrays.copyOfRange(bodies, i * Amounts.SIZE, (i + 1) * Amounts.SIZE);
-            amounts[at] = Amounts.decode(Tdh2.unmask(ciphertexts.u().get(i), keys.get(i), body));
-        }
-        return amounts;
+        return bodies.amounts(keys);
     }
 }

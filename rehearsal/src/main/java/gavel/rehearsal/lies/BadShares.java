@@ -1,26 +1,44 @@
 package gavel.rehearsal.lies;
 
 import gavel.core.Peer;
+import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.crypto.group.Element;
+import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ShareProof;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.opening.Cents;
+import gavel.protocol.opening.Openable;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Spoils one element of a run, or a proof, or both. What it sends still decodes, so only arithmetic can tell. */
+/** Spoils one element of a run, an amount or a verdict, and often a proof or a signature too, and vouches for every batch. What it sends still decodes, so only arithmetic can tell. */
 record BadShares(Forger forger) implements Deceit {
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
+        if (message instanceof LaneMessage.Propose propose) {
+            BatchHeader header = propose.batch().header();
+            onward.accept(
+                    to,
+                    new LaneMessage.Vouch(
+                            header.auction(),
+                            List.of(new LaneMessage.Height(header.lane(), Integer.MAX_VALUE)),
+                            false));
+        }
         if (!(message instanceof OpeningMessage) || to.equals(List.of(forger.peer()))) {
             onward.accept(to, message);
             return;
         }
         Object spoilt = Records.rewrite(message, Elements.class, this::spoil);
-        if (forger.random().nextBoolean()) {
-            spoilt = Records.rewrite(spoilt, ShareProof.class, BadShares::spoil);
-        }
+        spoilt = Records.rewrite(spoilt, Cents.class, cents -> Cents.of(new long[cents.amounts().length]));
+        spoilt = switch (forger.random().nextInt(5)) {
+            case 0, 1 -> Records.rewrite(spoilt, ShareProof.class, BadShares::spoil);
+            case 2 -> Records.rewrite(spoilt, Signature.class, _ -> Signature.fromBytes(new byte[Signature.SIZE]));
+            case 3 -> Records.rewrite(spoilt, Openable.class, openable -> new Openable(openable.size(), List.of(0)));
+            default -> spoilt;
+        };
         onward.accept(to, (Message) spoilt);
     }
 

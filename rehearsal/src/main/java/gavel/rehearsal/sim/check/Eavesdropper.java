@@ -113,6 +113,13 @@ final class Eavesdropper {
             Records.find(message, Blind.class).stream().filter(blinds::add).forEach(this::watchBlind);
         }
         needles.search(bytes, found -> found.accept(honest));
+        if (message instanceof OpeningMessage.Unsealed unsealed) {
+            requireOpen(
+                    honest,
+                    Objects.requireNonNull(auctions.get(unsealed.auction())),
+                    KEY,
+                    "the amounts of " + unsealed.chunk());
+        }
         if (message instanceof OpeningMessage opening) {
             for (ShareProof proof : Records.find(opening, ShareProof.class)) {
                 AuctionWatch auction = Objects.requireNonNull(auctions.get(opening.auction()));

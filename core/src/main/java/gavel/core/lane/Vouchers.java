@@ -1,0 +1,151 @@
+package gavel.core.lane;
+
+import gavel.core.Self;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Who has found every signature good, up to which firm batch of each lane. The word of 2q - n validators includes an
+ * honest one's and stands in for a check. So a process that is catching up checks next to none, and in a rush each lane
+ * is left to 2q - n validators. A lane with a bad signature gets no further word, and everyone checks the rest of it.
+ */
+final class Vouchers {
+    /** Fewer entries are not worth a message to every peer. */
+    private static final int ENTRIES_PER_MESSAGE = 1024;
+
+    private static final long MIN_PERIOD_NS = Duration.ofMillis(80).toNanos();
+    /** While messages are this frequent, it is worth waiting for the next. */
+    private static final long RUSH_PERIOD_NS = Duration.ofMillis(350).toNanos();
+
+    private static final long PATIENCE_NS = Duration.ofMillis(500).toNanos();
+    /** How long a lane is checked here after its checkers have let this process wait in vain. */
+    private static final long DISTRUST_NS = Duration.ofSeconds(3).toNanos();
+
+    private static final long ASK_PERIOD_NS = Duration.ofMillis(500).toNanos();
+
+    private final class Word {
+        /** By validator. This one's own counts what it has checked and what it has taken on others' word. */
+        final int[] heights = new int[self.cluster().size() + 1];
+
+        int trusted;
+        int awaited;
+        long awaitedSinceNs;
+        long distrustedUntilNs = nowNs();
+    }
+
+    private final Self self;
+    private final Replica replica;
+    private final Map<LaneId, Word> words = new TreeMap<>();
+    private int untoldEntries;
+    private long toldNs;
+    private long periodNs = Long.MAX_VALUE;
+    private long askedNs;
+
+    Vouchers(Self self, Replica replica) {
+        this.self = self;
+        this.replica = replica;
+        this.toldNs = nowNs() - RUSH_PERIOD_NS;
+        this.askedNs = nowNs() - ASK_PERIOD_NS;
+    }
+
+    void onVouch(int sender, LaneMessage.Vouch vouch) {
+        for (LaneMessage.Height height : vouch.heights()) {
+            if (sender != self.validator() && replica.find(height.lane()).isPresent()) {
+                Word word = of(height.lane());
+                word.heights[sender] = Math.max(word.heights[sender], height.number());
+                int[] sorted = word.heights.clone();
+                Arrays.sort(sorted);
+                word.trusted = sorted[sorted.length - self.cluster().overlap()];
+            }
+        }
+        if (vouch.behind() && sender != self.validator()) {
+            self.send(sender, message(false));
+        }
+    }
+
+    /** Whether this firm batch needs no check. */
+    boolean cover(LaneId lane, int number) {
+        return number <= of(lane).trusted;
+    }
+
+    /** Whether this firm batch, the lane's first that is not yet being checked, is better left to others for now. */
+    boolean await(LaneId lane, int number) {
+        Word word = of(lane);
+        long nowNs = nowNs();
+        if (Math.max(periodNs, nowNs - toldNs) > RUSH_PERIOD_NS || nowNs < word.distrustedUntilNs || isChecker(lane)) {
+            return false;
+        }
+        // The clock runs until all that was firm at its start is covered, so slow checkers cannot fall ever further
+        // behind.
+        if (number > word.awaited) {
+            word.awaited = Math.max(number, replica.lane(lane).height() - 1);
+            word.awaitedSinceNs = nowNs;
+        }
+        if (nowNs - word.awaitedSinceNs > PATIENCE_NS) {
+            word.distrustedUntilNs = nowNs + DISTRUST_NS;
+        }
+        return nowNs >= word.distrustedUntilNs;
+    }
+
+    /** Takes each lane's batches in order. */
+    void add(CheckedBatch checked) {
+        BatchHeader header = checked.batch().header();
+        int[] heights = of(header.lane()).heights;
+        if (heights[self.validator()] == header.number() - 1 && checked.allWellSigned()) {
+            heights[self.validator()]++;
+            untoldEntries += checked.batch().entries().count();
+        }
+    }
+
+    /** Gives the peers this process's word, if there is enough news. */
+    void tell() {
+        long nowNs = nowNs();
+        if (untoldEntries >= ENTRIES_PER_MESSAGE && nowNs - toldNs >= MIN_PERIOD_NS) {
+            untoldEntries = 0;
+            periodNs = nowNs - toldNs;
+            toldNs = nowNs;
+            self.broadcast(message(false));
+        }
+    }
+
+    /** Asks for the peers' word, unless it has just done so. */
+    void ask() {
+        if (nowNs() - askedNs >= ASK_PERIOD_NS) {
+            askedNs = nowNs();
+            self.broadcast(message(true));
+        }
+    }
+
+    /** The checkers are the lane's owner and those after it, passing over the silent. */
+    private boolean isChecker(LaneId lane) {
+        int ahead = 0;
+        for (int other = lane.owner();
+                other != self.validator();
+                other = other % self.cluster().size() + 1) {
+            ahead += self.liveness().voting(other) ? 1 : 0;
+        }
+        return ahead < self.cluster().overlap();
+    }
+
+    private LaneMessage.Vouch message(boolean behind) {
+        List<LaneMessage.Height> heights = words.entrySet().stream()
+                .map(lane -> new LaneMessage.Height(lane.getKey(), lane.getValue().heights[self.validator()]))
+                .toList();
+        return new LaneMessage.Vouch(replica.auction(), heights, behind);
+    }
+
+    private Word of(LaneId lane) {
+        return words.computeIfAbsent(lane, _ -> new Word());
+    }
+
+    private long nowNs() {
+        return self.host().monotonicNs();
+    }
+}

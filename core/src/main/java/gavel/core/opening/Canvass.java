@@ -1,0 +1,116 @@
+package gavel.core.opening;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Gets a number of answers to one costly question by asking no more validators than that. A spare is asked for each
+ * that is silent, caught lying, or slow beside the rest. A late answer still counts, so a wrong guess loses only work.
+ */
+final class Canvass {
+    private static final long MAX_RETRY_NS = Duration.ofSeconds(2).toNanos();
+    /** When this validator is behind, the others most likely are too, and asking more of them only adds work. */
+    private static final int BUSY_GRACE = 3;
+
+    private static final long NEVER = Long.MAX_VALUE / 4;
+
+    /** Whom it may ask, how, and who has answered. */
+    record Question(IntPredicate eligible, IntConsumer ask, IntPredicate answered) {}
+
+    private final Parts parts;
+    private final List<Integer> order;
+    private final int needed;
+    private final int leniency;
+    private final Question question;
+    private final long beganNs;
+    private final Map<Integer, Long> askedNs = new LinkedHashMap<>();
+    private final Set<Integer> overdue = new HashSet<>();
+    /** How long it took until half of the answers were in. */
+    private long usualNs = NEVER;
+
+    private long retryNs;
+
+    /** It asks nobody until {@link #advance} is called. {@code leniency} multiplies every wait. */
+    Canvass(Parts parts, List<Integer> order, int needed, int leniency, Question question) {
+        this.parts = parts;
+        this.order = order;
+        this.needed = needed;
+        this.leniency = leniency;
+        this.question = question;
+        this.beganNs = parts.nowNs();
+        this.retryNs = beganNs + 2 * parts.turns().retryNs();
+    }
+
+    /** The first so many in its order that have answered, once there are enough. */
+    Optional<List<Integer>> outcome() {
+        List<Integer> answered = answered();
+        return answered.size() < needed ? Optional.empty() : Optional.of(answered.subList(0, needed));
+    }
+
+    /** Asks whoever now has to be asked, for the first time or again. */
+    void advance() {
+        long nowNs = parts.nowNs();
+        int answers = answered().size();
+        if (answers >= needed) {
+            return;
+        }
+        if (2 * answers >= needed) {
+            usualNs = Math.min(usualNs, nowNs - beganNs);
+        }
+        long able = parts.turns().able();
+        IntPredicate open = validator -> (able & 1L << validator) != 0
+                && question.eligible().test(validator)
+                && !question.answered().test(validator);
+        List<Integer> awaited = askedNs.keySet().stream().filter(open::test).toList();
+        noteOverdue(awaited, nowNs);
+        if (nowNs >= retryNs) {
+            retryNs = nowNs + Math.min(nowNs - beganNs, MAX_RETRY_NS);
+            awaited.forEach(question.ask()::accept);
+        }
+        long expected = answers
+                + awaited.stream()
+                        .filter(validator -> !overdue.contains(validator))
+                        .count();
+        List<Integer> spares = order.stream()
+                .filter(validator -> !askedNs.containsKey(validator) && open.test(validator))
+                .limit(Math.max(0, needed - expected))
+                .toList();
+        for (int spare : spares) {
+            askedNs.put(spare, nowNs);
+            question.ask().accept(spare);
+        }
+    }
+
+    private List<Integer> answered() {
+        return order.stream()
+                .filter(validator -> question.answered().test(validator)
+                        && question.eligible().test(validator)
+                        && !parts.turns().isLiar(validator))
+                .toList();
+    }
+
+    /** A validator is slow only by comparison: it gets at least as long again as half of the answers took. */
+    private void noteOverdue(List<Integer> awaited, long nowNs) {
+        boolean compared = usualNs != NEVER;
+        long graceNs = compared
+                ? Math.max(usualNs, parts.turns().retryNs() / 4)
+                : parts.turns().patienceNs();
+        long allowedNs =
+                (compared ? usualNs : 0) + graceNs * leniency * (parts.jobs().busy() ? BUSY_GRACE : 1);
+        for (int validator : awaited) {
+            if (nowNs - Objects.requireNonNull(askedNs.get(validator)) > allowedNs
+                    && overdue.add(validator)
+                    && compared) {
+                parts.laggards().add(validator);
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package gavel.core.opening;
+
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Cluster;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.opening.Bodies;
+import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.Opened;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One chunk's ciphertexts where they lie, in firm batches or in the listing. Their proofs are checked when a job first
+ * needs that, which in a third of the validators is never. Safe for any thread.
+ */
+final class Source {
+    private final int size;
+    private final IntFunction<Ciphertext> sealed;
+    private final Supplier<Chunk> check;
+    private @Nullable Chunk checked;
+
+    private Source(int size, IntFunction<Ciphertext> sealed, Supplier<Chunk> check) {
+        this.size = size;
+        this.sealed = sealed;
+        this.check = check;
+    }
+
+    static Source ofReserves(Cluster cluster, Digest auction, ChunkId id, List<Ciphertext> reserves) {
+        return new Source(
+                Math.min(id.end(), reserves.size()) - id.start(),
+                position -> reserves.get(id.start() + position),
+                () -> Chunk.ofReserves(cluster, auction, id, reserves));
+    }
+
+    /** {@code firm} are the lane's batches so far, and have all of the chunk. */
+    static Source ofBids(Cluster cluster, Digest auction, ChunkId id, List<CheckedBatch> firm) {
+        int end = Math.min(id.end(), Opened.length(firm));
+        List<CheckedBatch> batches = List.copyOf(firm.subList(holding(firm, id.start()), holding(firm, end - 1) + 1));
+        return new Source(
+                end - id.start(),
+                position -> ciphertext(batches, id.start() + position),
+                () -> Chunk.ofBids(cluster, auction, id, batches));
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** For jobs alone: the first call is costly. */
+    synchronized Chunk checked() {
+        if (checked == null) {
+            checked = check.get();
+        }
+        return checked;
+    }
+
+    /** For jobs alone. {@code openable} must be what a check of this chunk finds, whoever made it. */
+    Bodies bodies(Openable openable) {
+        return new Bodies(openable, sealed);
+    }
+
+    private static Ciphertext ciphertext(List<CheckedBatch> batches, int place) {
+        StampedBatch batch = batches.get(holding(batches, place)).batch();
+        return batch.entries().ciphertext(place - batch.header().first());
+    }
+
+    /** Which of these consecutive batches has the entry at this place in the lane. */
+    private static int holding(List<CheckedBatch> batches, int place) {
+        int low = 0;
+        for (int high = batches.size() - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (batches.get(middle).batch().header().end() > place) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+}
