@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -125,11 +126,12 @@ public final class Results {
         unsyncedRows.put(auction, new Rows.InMemory(revealed));
         announce(auction);
         StoredRows.Writer writer = new StoredRows.Writer(auction);
+        IntFunction<byte[]> encoder = revealed.encoder();
         Iterator<Integer> leaves = IntStream.range(0, revealed.leaves()).iterator();
         PacedWrites.write(
                 self.host(),
                 () -> leaves.hasNext()
-                        ? Optional.of(put(writer, revealed, leaves.next()))
+                        ? Optional.of(put(writer, revealed, encoder, leaves.next()))
                         : writer.closing(revealed.tally().revealed()),
                 () -> {
                     unsyncedRows.remove(auction);
@@ -141,9 +143,10 @@ public final class Results {
         subscribers.forEach(subscriber -> subscriber.accept(auction));
     }
 
-    private static StoredRows.Put put(StoredRows.Writer writer, Revealed revealed, int leaf) {
+    private static StoredRows.Put put(
+            StoredRows.Writer writer, Revealed revealed, IntFunction<byte[]> encoder, int leaf) {
         int lot = revealed.lotOf(leaf);
-        return writer.page(lot, leaf - revealed.firstLeaf(lot), revealed.encodedPage(leaf), revealed.slots(leaf));
+        return writer.page(lot, leaf - revealed.firstLeaf(lot), encoder.apply(leaf), revealed.slots(leaf));
     }
 
     private static Optional<ProvedPage> after(Page page, Rows rows, int lastLot) {

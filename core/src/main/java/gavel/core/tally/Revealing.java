@@ -21,12 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Revealing {
     private static final int ENTRIES_PER_JOB = 2_048;
+    private static final int PAGES_PER_JOB = 512;
 
     /** The first dry run loads the classes, and the later ones give the compiler enough to go on. */
     private static final int DRY_RUN_GROWTH = 3;
@@ -145,32 +144,39 @@ final class Revealing {
         work(() -> new Paging(new Standings(taken.add(batches), bidders, self.shard())), this::hash);
     }
 
+    /** In short jobs that yield to the opening, whose steps wait on one another, until only this is left. */
     private void hash(Paging paging) {
-        int parts = self.host().workers();
-        inParts(parts, part -> paging.hash(part, parts), pages -> {
-            self.closeTimes().reach(auction.listing(), Step.ROWS);
-            waiting = pages;
-            advance();
-        });
+        int parts = Math.ceilDiv(paging.leaves(), PAGES_PER_JOB);
+        Spread.over(
+                self.host(),
+                parts,
+                () -> opened.get().isPresent() ? Host.Priority.NORMAL : Host.Priority.BACKGROUND,
+                part -> paging.hash(part, parts),
+                pages -> {
+                    self.closeTimes().reach(auction.listing(), Step.ROWS);
+                    waiting = pages;
+                    advance();
+                });
     }
 
     private void reveal(List<HashedPages> pages, Opened amounts) {
         waiting = null;
-        inParts(
-                pages.size(),
-                part -> pages.get(part).open(amounts::amounts),
-                runs -> work(() -> new Revealed(auction.id(), runs), revealed -> then.accept(revealed, amounts)));
-    }
-
-    private <T> void inParts(int parts, IntFunction<T> job, Consumer<List<T>> onAll) {
-        Map<Integer, T> done = new TreeMap<>();
-        IntStream.range(0, parts)
-                .forEach(part -> work(() -> job.apply(part), result -> {
-                    done.put(part, result);
-                    if (done.size() == parts) {
-                        onAll.accept(List.copyOf(done.values()));
-                    }
-                }));
+        List<List<HashedPages>> shares = pages.stream()
+                .gather(Gatherers.windowFixed(
+                        Math.ceilDiv(pages.size(), self.host().workers())))
+                .toList();
+        Spread.over(
+                self.host(),
+                shares.size(),
+                () -> Host.Priority.NORMAL,
+                part -> shares.get(part).stream()
+                        .map(run -> run.open(amounts::amounts))
+                        .toList(),
+                runs -> work(
+                        () -> new Revealed(
+                                auction.id(),
+                                runs.stream().flatMap(List::stream).toList()),
+                        revealed -> then.accept(revealed, amounts)));
     }
 
     private <T> void work(Supplier<T> job, Consumer<T> onDone) {

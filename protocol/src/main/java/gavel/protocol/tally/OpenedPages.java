@@ -4,6 +4,7 @@ import gavel.protocol.bid.Amounts;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** A run of pages with their amounts: its Merkle leaves, and its best bid on each lot. Immutable. */
@@ -14,6 +15,9 @@ public final class OpenedPages {
     final byte[] leaves;
 
     private final long[][] byLane;
+    private final int firstLot;
+
+    /** From {@link #firstLot} to the last lot that has a page here. */
     private final int[] bestSlots;
 
     /** {@link Amounts#UNOPENABLE}, which is below every amount, for a lot with no valid bid here. */
@@ -23,7 +27,8 @@ public final class OpenedPages {
         this.pages = pages;
         this.byLane = byLane;
         this.leaves = new byte[(pages.toLeaf - pages.fromLeaf) * Digest.SIZE];
-        this.bestSlots = new int[pages.paging.lots()];
+        this.firstLot = pages.paging.lotOf(pages.fromLeaf);
+        this.bestSlots = new int[pages.paging.lotOf(pages.toLeaf - 1) + 1 - firstLot];
         this.bestCents = new long[bestSlots.length];
         Arrays.fill(bestCents, Amounts.UNOPENABLE);
         for (int leaf = pages.fromLeaf; leaf < pages.toLeaf; leaf++) {
@@ -33,10 +38,14 @@ public final class OpenedPages {
         }
     }
 
-    Optional<Offer> best(int lot) {
-        return bestCents[lot] == Amounts.UNOPENABLE
-                ? Optional.empty()
-                : Optional.of(pages.paging.standings().offer(bestSlots[lot], bestCents[lot]));
+    /** Puts its best bids into a list by lot, wherever they beat what is there. */
+    void improve(List<Optional<Offer>> best) {
+        for (int i = 0; i < bestSlots.length; i++) {
+            if (bestCents[i] != Amounts.UNOPENABLE) {
+                Offer offer = pages.paging.standings().offer(bestSlots[i], bestCents[i]);
+                best.set(firstLot + i, Offer.better(best.get(firstLot + i), Optional.of(offer)));
+            }
+        }
     }
 
     byte[] encodedAmounts(int leaf) {
@@ -46,7 +55,7 @@ public final class OpenedPages {
     /** A lot's rows come in rank order, so only a higher amount displaces the best so far. */
     private void weigh(int leaf, long[] cents) {
         Paging paging = pages.paging;
-        int lot = paging.lotOf(leaf);
+        int lot = paging.lotOf(leaf) - firstLot;
         int first = paging.firstRow(leaf);
         for (int i = 0; i < cents.length; i++) {
             if (cents[i] > bestCents[lot] && isValid(paging.slot(first + i), cents[i])) {

@@ -44,7 +44,8 @@ public final class Paging {
         return firstRows.length - 1;
     }
 
-    int leaves() {
+    /** How many pages there are, in all lots. */
+    public int leaves() {
         return firstLeaves[lots()];
     }
 

@@ -6,9 +6,11 @@ import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** One shard's revealed list with its amounts, and the tally of it. Immutable. */
@@ -27,9 +29,11 @@ public final class Revealed {
         ByteBuffer leaves = ByteBuffer.allocate(paging.leaves() * Digest.SIZE);
         runs.forEach(run -> leaves.put(run.leaves));
         this.tree = new MerkleTree(leaves.array());
+        List<Optional<Offer>> best = new ArrayList<>(Collections.nCopies(paging.lots(), Optional.empty()));
+        runs.forEach(run -> run.improve(best));
         List<Tally.Lot> lots = new ArrayList<>();
         for (int lot = 0; lot < paging.lots(); lot++) {
-            lots.add(new Tally.Lot(paging.rows(lot), best(lot)));
+            lots.add(new Tally.Lot(paging.rows(lot), best.get(lot)));
         }
         this.tally = new Tally(auction, paging.standings().shard(), tree.root(), List.copyOf(lots));
     }
@@ -65,27 +69,24 @@ public final class Revealed {
                 .toList();
     }
 
-    /** The encoding of a {@link ProvedPage}, made with no object for each row. */
-    public byte[] encodedPage(int leaf) {
-        OpenedPages run =
-                runs.stream().filter(it -> leaf < it.pages.toLeaf).findFirst().orElseThrow();
-        ByteBuffer page = new PageEncoder(paging).encode(leaf);
-        byte[] rest = Wire.concat(run.encodedAmounts(leaf), tree.path(leaf));
-        return ByteBuffer.allocate(page.limit() + rest.length)
-                .put(page)
-                .put(rest)
-                .array();
+    /** Gives the encoding of each leaf's {@link ProvedPage}, with no object for each row. For one thread at a time. */
+    public IntFunction<byte[]> encoder() {
+        PageEncoder rows = new PageEncoder(paging);
+        return leaf -> {
+            ByteBuffer page = rows.encode(leaf);
+            byte[] rest = Wire.concat(runOf(leaf).encodedAmounts(leaf), tree.path(leaf));
+            return ByteBuffer.allocate(page.limit() + rest.length)
+                    .put(page)
+                    .put(rest)
+                    .array();
+        };
     }
 
     public ProvedPage page(int leaf) {
-        return Wire.decode(ProvedPage.class, encodedPage(leaf));
+        return Wire.decode(ProvedPage.class, encoder().apply(leaf));
     }
 
-    private Optional<Offer> best(int lot) {
-        Optional<Offer> best = Optional.empty();
-        for (OpenedPages run : runs) {
-            best = Offer.better(best, run.best(lot));
-        }
-        return best;
+    private OpenedPages runOf(int leaf) {
+        return runs.stream().filter(run -> leaf < run.pages.toLeaf).findFirst().orElseThrow();
     }
 }

@@ -62,7 +62,8 @@ public final class TallyTiming {
             long bytes = timed(
                     "| for the store",
                     () -> IntStream.range(0, revealed.leaves())
-                            .mapToLong(leaf -> revealed.encodedPage(leaf).length)
+                            .mapToObj(revealed.encoder())
+                            .mapToLong(page -> page.length)
                             .sum());
             System.out.println(" (" + (bytes >> 20) + " MiB)");
         }

@@ -1,0 +1,47 @@
+package gavel.core.tally;
+
+import gavel.core.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** A task in numbered parts, with one part at a time for each worker, so that its priority can change on the way. */
+final class Spread<T> {
+    private final Host host;
+    private final int parts;
+    private final Supplier<Host.Priority> priority;
+    private final IntFunction<T> job;
+    private final Consumer<List<T>> then;
+    private final Map<Integer, T> done = new TreeMap<>();
+    private int started;
+
+    private Spread(Host host, int parts, Supplier<Host.Priority> priority, IntFunction<T> job, Consumer<List<T>> then) {
+        this.host = host;
+        this.parts = parts;
+        this.priority = priority;
+        this.job = job;
+        this.then = then;
+    }
+
+    /** Gives {@code then} what every part came to, in order. There must be at least one. */
+    static <T> void over(
+            Host host, int parts, Supplier<Host.Priority> priority, IntFunction<T> job, Consumer<List<T>> then) {
+        new Spread<>(host, parts, priority, job, then).advance();
+    }
+
+    private void advance() {
+        while (started < parts && started - done.size() < host.workers()) {
+            int part = started++;
+            host.work(priority.get(), () -> job.apply(part), result -> {
+                done.put(part, result);
+                advance();
+            });
+        }
+        if (done.size() == parts) {
+            then.accept(List.copyOf(done.values()));
+        }
+    }
+}
