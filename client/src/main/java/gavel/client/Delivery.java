@@ -41,7 +41,11 @@ final class Delivery {
     /** After this many times the usual patience, a hedge needs no credit: no validator can sit on a bid. */
     private static final int LIMIT_OF_PATIENCE = 3;
 
+    /** Time is cheap until the close nears, and a handshake or a third copy is dear to a cluster that is merely slow. */
+    private static final long LONG_WAIT_NS = 1_500 * MS;
+
     private static final int MOST_DOUBLINGS = 3;
+    private static final int MOST_OWN_DELAYS = 16;
 
     /** The close needs only one other witness than a refuser and this machine's clock. */
     private static final int WITNESSES_OF_CLOSE = 2;
@@ -65,8 +69,10 @@ final class Delivery {
     /** How many copies went out while a validator was merely slow. */
     private int hedges;
 
+    private long timerDueNs;
     private int pauses;
     private int scoutings;
+    private int ownDelays;
 
     /** Whether the client has looked for flaws in its own entries, with no validator having named one. */
     private boolean examined;
@@ -152,7 +158,10 @@ final class Delivery {
         if (isOver()) {
             return;
         }
-        if (links.findMute(bolder(patienceNs / 3)).has(attempt.validator())
+        if (System.nanoTime() - timerDueNs > patienceNs / 6 && ++ownDelays <= MOST_OWN_DELAYS) {
+            // This thread is behind, so the answer may be waiting in its socket.
+            onSlow(attempt, patienceNs);
+        } else if (links.findMute(bolder(patienceNs / 3)).has(attempt.validator())
                 || reputation.judgeSilence(attempt.validator(), attempt.sentNs())) {
             attempt();
         } else if (isOverdue(attempt) || isWorthHedging()) {
@@ -164,12 +173,15 @@ final class Delivery {
     }
 
     /**
-     * It needs no credit and may dial, so after the first few each such hedge waits twice as long as the last. A late
-     * receipt is never waited for longer than would be left for the copy.
+     * Such a hedge needs no credit, so all but the first wait long, and ever longer. But a late receipt is never waited
+     * for longer than would be left for the copy.
      */
     private boolean isOverdue(Attempt attempt) {
         long patienceNs = reputation.patienceNs();
-        long limitNs = (LIMIT_OF_PATIENCE * patienceNs) << Math.max(0, hedges - 2);
+        long limitNs = LIMIT_OF_PATIENCE * patienceNs;
+        if (hedges > 0 || !links.hasOpen(asked())) {
+            limitNs = Math.max(limitNs, LONG_WAIT_NS << Math.clamp(hedges - 2, 0, MOST_DOUBLINGS));
+        }
         if (bidding.untilCloseNs() > 0) {
             limitNs = Math.clamp(attempt.leftNs() / 2, patienceNs, limitNs);
         }
@@ -330,7 +342,9 @@ final class Delivery {
 
     private void schedule(long delayNs, Runnable action) {
         timer.cancel();
-        timer = links.loop().after(Math.min(delayNs, giveUpNs - System.nanoTime()), action);
+        long nowNs = System.nanoTime();
+        timerDueNs = nowNs + Math.min(delayNs, giveUpNs - nowNs);
+        timer = links.loop().after(timerDueNs - nowNs, action);
     }
 
     /** Gives a fate to each entry that needs no more tries, and says whether that was all of them. */

@@ -116,14 +116,21 @@ public final class Links {
     public Optional<Future<?>> scout(ValidatorSet avoid, long waitNs) {
         ValidatorSet doubted = doubted();
         List<Future<?>> dialling = new ArrayList<>();
+        ValidatorSet hopeless = doubted;
         int hopeful = 0;
         for (Link link : links) {
             if (!link.isOpen() && !avoid.has(link.validator())) {
                 dialling.add(link.opening());
-                hopeful += link.hasKeptWaiting(waitNs) ? 0 : 1;
+                if (link.hasKeptWaiting(waitNs)) {
+                    hopeless = hopeless.with(link.validator());
+                } else {
+                    hopeful++;
+                }
             }
         }
-        for (int wanted = doubted.size() == 0 ? 1 : SCOUTS; hopeful < wanted; hopeful++) {
+        // If more are in trouble than may be gone, all are slow, and handshakes would only make them slower.
+        int wanted = hopeless.size() > reputation.expendable() ? 0 : hopeless.size() == 0 ? 1 : SCOUTS;
+        for (; hopeful < wanted; hopeful++) {
             Optional<Integer> fresh = avoid.plus(doubted()).plus(linked()).anyOther(reputation.validators());
             if (fresh.isEmpty()) {
                 break;
