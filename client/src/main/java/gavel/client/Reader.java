@@ -148,15 +148,19 @@ public final class Reader {
 
     /** Waits for the result, for as long as the lots are sealed. It fails if the auction is cancelled. */
     public CompletableFuture<CertifiedResult> result(Digest auction) {
-        return inquire(0, Call.get(Urls.result(auction) + WAIT), reply -> result(auction, reply))
+        CompletableFuture<CertifiedResult> result = inquire(
+                        0, Call.get(Urls.result(auction) + WAIT), reply -> result(auction, reply))
                 .patiently()
                 .proven();
+        ResultPractice.whileAwaiting(result, cluster);
+        return result;
     }
 
     /** Waits for the result from one validator, also while it is down, until the future is cancelled. */
     public CompletableFuture<CertifiedResult> resultFrom(int validator, Digest auction) {
         CompletableFuture<CertifiedResult> result = new CompletableFuture<>();
         pollResult(validator, auction, result);
+        ResultPractice.whileAwaiting(result, cluster);
         return result;
     }
 

@@ -9,13 +9,11 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.opening.Opened;
-import gavel.protocol.tally.DryRun;
 import gavel.protocol.tally.HashedPages;
 import gavel.protocol.tally.Paging;
 import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.Standings;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,14 +38,6 @@ final class Revealing {
     private static final int ENTRIES_PER_JOB = 2_048;
     private static final int PAGES_PER_JOB = 512;
 
-    /** The first dry run loads the classes, and the later ones give the compiler enough to go on. */
-    private static final int DRY_RUN_GROWTH = 3;
-
-    private static final int MAX_DRY_RUN_ENTRIES = 100_000;
-
-    /** So close to the close, it and its compiling would only take the processors from bids. */
-    private static final long NO_DRY_RUN_NS = Duration.ofSeconds(3).toNanos();
-
     private final Self self;
     private final Auction auction;
     private final FirmLanes lanes;
@@ -58,7 +48,6 @@ final class Revealing {
     private final Map<LaneId, Integer> filed = new HashMap<>();
 
     private int filedEntries;
-    private int dryRunEntries;
 
     /** Absent while a job has it, and for good once the cut is being ranked. */
     private @Nullable Register register;
@@ -112,28 +101,11 @@ final class Revealing {
     private void file(Register taken) {
         register = null;
         List<CheckedBatch> batches = takeUnfiled();
-        Optional<Bidders> dryRun = takeDryRun() ? Optional.of(auction.bidders().frozen()) : Optional.empty();
         // Not in the background: the close would find this job behind the share work, with the register in it.
-        work(
-                () -> {
-                    taken.add(batches);
-                    dryRun.ifPresent(bidders -> DryRun.of(auction.listing(), taken, bidders, self.shard()));
-                    return taken;
-                },
-                returned -> {
-                    register = returned;
-                    advance();
-                });
-    }
-
-    private boolean takeDryRun() {
-        boolean due = filedEntries >= DRY_RUN_GROWTH * dryRunEntries
-                && filedEntries <= MAX_DRY_RUN_ENTRIES
-                && self.host().wallNs() < auction.listing().closeNs() - NO_DRY_RUN_NS;
-        if (due) {
-            dryRunEntries = filedEntries;
-        }
-        return due;
+        work(() -> taken.add(batches), returned -> {
+            register = returned;
+            advance();
+        });
     }
 
     private void rank(Register taken) {

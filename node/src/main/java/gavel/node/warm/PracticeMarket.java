@@ -34,7 +34,7 @@ import java.util.stream.Stream;
  */
 final class PracticeMarket implements AutoCloseable {
     private static final int ACCOUNTS = 400;
-    private static final int LOTS = 40;
+    private static final int LOTS = 400;
     private static final int CLIENTS = 100;
     private static final Duration BIDDING = Duration.ofSeconds(4);
     private static final Duration LATE = Duration.ofMillis(100);

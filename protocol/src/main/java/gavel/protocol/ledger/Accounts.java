@@ -83,4 +83,8 @@ final class Accounts {
     Bidders live(int auction) {
         return new Bidders(rows, byKey, auction);
     }
+
+    Bidders frozen(int auction) {
+        return new Bidders(new ArrayList<>(rows), byKey, auction);
+    }
 }

@@ -114,7 +114,7 @@ public final class Auction {
         if (stage == Stage.OPEN && cuts.size() == shards) {
             stage = Stage.CLOSED;
             closeEntry = new CloseEntry(id, height, List.copyOf(cuts.values()));
-            bidders = accounts.live(number).frozen();
+            bidders = accounts.frozen(number);
         }
     }
 

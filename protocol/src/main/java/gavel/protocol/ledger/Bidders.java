@@ -1,7 +1,6 @@
 package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -18,11 +17,6 @@ public final class Bidders {
         this.rows = rows;
         this.byKey = byKey;
         this.auction = auction;
-    }
-
-    /** The accounts as they are now, safe on any thread. */
-    public Bidders frozen() {
-        return new Bidders(new ArrayList<>(rows), byKey, auction);
     }
 
     /** The account's number, or -1 if this key may not bid in this auction. */

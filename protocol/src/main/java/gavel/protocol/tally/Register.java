@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * One shard's batches, with a number for each slot and each key in them. Numbering is the costly part of the rules, and
@@ -79,12 +78,6 @@ public final class Register {
 
     List<LaneId> lanes() {
         return lanes;
-    }
-
-    /** How many entries a lane has up to the end of its latest batch. */
-    int length(LaneId lane) {
-        FiledBatch last = batches.get(Objects.requireNonNull(latest.get(lane)));
-        return last.firstPlace() + last.count();
     }
 
     /** How many slots the lot has. */

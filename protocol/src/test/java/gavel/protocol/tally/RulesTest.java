@@ -102,7 +102,6 @@ class RulesTest {
         CheckedBatch first = alone(bid(4, 50, 50), 1, 20);
         Entry twin = bid(5, 50, 50);
         Register register = new Register(LOTS, 7).add(List.of(first, alone(twin, 2, 30)));
-        DryRun.of(DAY.auction.listing(), register, DAY.auction.bidders(), 0);
         register.add(List.of(first, alone(twin, 2, 10)));
 
         HashedPages pages = new Paging(new Standings(register, DAY.auction.bidders(), 0)).hash(0, 1);

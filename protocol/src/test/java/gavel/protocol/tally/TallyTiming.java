@@ -14,16 +14,14 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Times the tally of a standard day. A validator runs this code once a day, so the first round, in a fresh JVM, is the
- * one that counts; that is why it is not a JMH benchmark. With any argument it leaves out the dry runs.
+ * Times the tally of a standard day. The first round is that of a validator that has had no time to warm up, which is
+ * why this is not a JMH benchmark.
  */
 public final class TallyTiming {
     private static final int BIDS = 1_500_000;
     private static final int ACCOUNTS = 40_000;
     private static final int LOTS = 2_000;
     private static final int PARTS = 4;
-
-    private static final List<Integer> DRY_RUN_BATCHES = List.of(80, 250, 750, 2_250);
 
     private TallyTiming() {}
 
@@ -40,14 +38,7 @@ public final class TallyTiming {
         for (int round = 1; round <= 3; round++) {
             System.out.print("round " + round + ", in ms:");
             Register register = new Register(LOTS, random.nextLong());
-            int filed = 0;
-            for (int batches : args.length > 0 ? List.<Integer>of() : DRY_RUN_BATCHES) {
-                register.add(arriving.subList(filed, batches));
-                filed = batches;
-                DryRun.of(day.auction.listing(), register, day.auction.bidders(), 0);
-            }
-            List<CheckedBatch> rest = arriving.subList(filed, arriving.size());
-            timed("register", () -> register.add(rest));
+            timed("register", () -> register.add(arriving));
             Standings standings = timed("| standings", () -> new Standings(register, day.auction.bidders(), 0));
             Paging paging = timed("grouping", () -> new Paging(standings));
             List<HashedPages> pages = timed("pages", () -> inParts(part -> paging.hash(part, PARTS)));
