@@ -1,5 +1,7 @@
 package gavel.crypto.field;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The integers modulo 2^255 - 19. A register {@code E} holds one number in each lane, and every operation works on all
  * lanes, in a time that does not depend on the numbers or digits. A result may overwrite an operand.
@@ -41,8 +43,14 @@ public interface Field<E> {
 
     void square(E square, E a);
 
-    /** Computes ka + b and ka - b. Nearly every sum in a point formula comes with its difference. */
-    void sumAndDifference(E sum, E difference, int k, E a, E b);
+    /** Computes c + ka and c - ka. Nearly every sum in a point formula comes with its difference. */
+    void plusMinus(E sum, E difference, E c, int k, E a);
+
+    /** Computes c + kab and, if it is wanted, c - kab, for little more than the product. The sum may not overwrite c. */
+    void plusMinusProduct(E sum, @Nullable E difference, E c, int k, E a, E b);
+
+    /** The same with the square of a. */
+    void plusMinusSquare(E sum, @Nullable E difference, E c, int k, E a);
 
     /** Sets each lane to the number stored at {@code offsets[lane] + shift}. The offsets must be public. */
     void gather(E result, double[] from, int[] offsets, int shift);

@@ -2,6 +2,8 @@ package gavel.crypto.field;
 
 import static gavel.crypto.field.Limbs.low;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One lane of five signed 51-bit limbs. It needs no warming and no special hardware.
  *
@@ -89,13 +91,25 @@ final class LongField implements Field<long[]> {
     }
 
     @Override
-    public void sumAndDifference(long[] sum, long[] difference, int k, long[] a, long[] b) {
+    public void plusMinus(long[] sum, long[] difference, long[] c, int k, long[] a) {
         for (int i = 0; i < LIMBS; i++) {
-            long left = k * a[i];
-            long right = b[i];
-            sum[i] = left + right;
+            long left = c[i];
+            long right = k * a[i];
             difference[i] = left - right;
+            sum[i] = left + right;
         }
+    }
+
+    @Override
+    public void plusMinusProduct(long[] sum, long @Nullable [] difference, long[] c, int k, long[] a, long[] b) {
+        multiply(sum, a, b);
+        plusMinus(sum, difference == null ? sum : difference, c, k, sum);
+    }
+
+    @Override
+    public void plusMinusSquare(long[] sum, long @Nullable [] difference, long[] c, int k, long[] a) {
+        square(sum, a);
+        plusMinus(sum, difference == null ? sum : difference, c, k, sum);
     }
 
     @Override

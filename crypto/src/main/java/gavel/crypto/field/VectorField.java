@@ -2,6 +2,7 @@ package gavel.crypto.field;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Up to 16 lanes of {@link Limbs} on the Vector API, laid out [limb][lane].
@@ -9,7 +10,7 @@ import jdk.incubator.vector.VectorSpecies;
  * <p>Vector code is fast only as C2 compiles it; otherwise every step allocates, and it is hundreds of times slower. So
  * all of it is in five routines, in {@link VectorProducts} and {@link VectorSums}, that {@link Warmer} can get compiled
  * and keep compiled. Each one takes and returns no vector and calls no helper, so that it needs no inlining of ours;
- * has no branch on data, so that no input can deoptimise it; and is longer than the 325 bytes that C2 will inline, so
+ * has no branch on data, and none that warming does not take, so that no input can deoptimise it; and is longer than the 325 bytes that C2 will inline, so
  * that its one compiled copy serves every caller, however cold.
  */
 final class VectorField implements Field<double[]> {
@@ -46,21 +47,36 @@ final class VectorField implements Field<double[]> {
     @Override
     public void multiply(double[] product, double[] a, double[] b) {
         for (int lane = 0; lane < lanes; lane += WIDTH) {
-            VectorProducts.multiply(product, a, b, lane);
+            VectorProducts.multiply(product, null, null, 1, a, b, lane);
         }
     }
 
     @Override
     public void square(double[] square, double[] a) {
         for (int lane = 0; lane < lanes; lane += WIDTH) {
-            VectorProducts.square(square, a, lane);
+            VectorProducts.square(square, null, null, 1, a, lane);
         }
     }
 
     @Override
-    public void sumAndDifference(double[] sum, double[] difference, int k, double[] a, double[] b) {
+    public void plusMinus(double[] sum, double[] difference, double[] c, int k, double[] a) {
         for (int lane = 0; lane < lanes; lane += WIDTH) {
-            VectorSums.sumAndDifference(sum, difference, k, a, b, lane);
+            VectorSums.plusMinus(sum, difference, c, k, a, lane);
+        }
+    }
+
+    @Override
+    public void plusMinusProduct(
+            double[] sum, double @Nullable [] difference, double[] c, int k, double[] a, double[] b) {
+        for (int lane = 0; lane < lanes; lane += WIDTH) {
+            VectorProducts.multiply(sum, difference, c, k, a, b, lane);
+        }
+    }
+
+    @Override
+    public void plusMinusSquare(double[] sum, double @Nullable [] difference, double[] c, int k, double[] a) {
+        for (int lane = 0; lane < lanes; lane += WIDTH) {
+            VectorProducts.square(sum, difference, c, k, a, lane);
         }
     }
 

@@ -5,6 +5,8 @@ import static gavel.crypto.field.VectorField.SPECIES;
 import static jdk.incubator.vector.DoubleVector.broadcast;
 import static jdk.incubator.vector.DoubleVector.fromArray;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Exact products of {@link Limbs}, one vector of lanes at a time. The routines are written out in full for the reasons
  * in {@link VectorField}.
@@ -14,6 +16,10 @@ import static jdk.incubator.vector.DoubleVector.fromArray;
  * product and h - g, gives exactly the low part that the first rounded off. This holds while the running sum keeps
  * its exponent, which is where {@link Field#MAX_SIZE_PRODUCT} comes from. High parts then move up a column, and one
  * round of carries brings the result to size 1.
+ *
+ * <p>Given a c, a routine writes c plus k times the product instead, and given a difference also c less that. This
+ * spares storing the product and loading it again, which was a fifth of a doubling. The branches come last, because
+ * C2 allocates any vector that is still needed where two of them meet.
  */
 final class VectorProducts {
     /** Products past the top limb wrap round, because 2^255 = 19. */
@@ -29,7 +35,14 @@ final class VectorProducts {
 
     private VectorProducts() {}
 
-    static void multiply(double[] product, double[] a, double[] b, int lane) {
+    static void multiply(
+            double[] result,
+            double @Nullable [] difference,
+            double @Nullable [] c,
+            double k,
+            double[] a,
+            double[] b,
+            int lane) {
         var a0 = fromArray(SPECIES, a, lane);
         var a1 = fromArray(SPECIES, a, lane + LANES);
         var a2 = fromArray(SPECIES, a, lane + 2 * LANES);
@@ -151,15 +164,48 @@ final class VectorProducts {
         var carry3 = t3.add(round3).sub(round3);
         var carry4 = t4.add(round4).sub(round4);
         var carry5 = t5.add(round5).sub(round5);
-        carry5.fma(wrap, t0.sub(carry0)).intoArray(product, lane);
-        t1.sub(carry1).add(carry0).intoArray(product, lane + LANES);
-        t2.sub(carry2).add(carry1).intoArray(product, lane + 2 * LANES);
-        t3.sub(carry3).add(carry2).intoArray(product, lane + 3 * LANES);
-        t4.sub(carry4).add(carry3).intoArray(product, lane + 4 * LANES);
-        t5.sub(carry5).add(carry4).intoArray(product, lane + 5 * LANES);
+        t0 = carry5.fma(wrap, t0.sub(carry0));
+        t1 = t1.sub(carry1).add(carry0);
+        t2 = t2.sub(carry2).add(carry1);
+        t3 = t3.sub(carry3).add(carry2);
+        t4 = t4.sub(carry4).add(carry3);
+        t5 = t5.sub(carry5).add(carry4);
+
+        if (c != null) {
+            var c0 = fromArray(SPECIES, c, lane);
+            var c1 = fromArray(SPECIES, c, lane + LANES);
+            var c2 = fromArray(SPECIES, c, lane + 2 * LANES);
+            var c3 = fromArray(SPECIES, c, lane + 3 * LANES);
+            var c4 = fromArray(SPECIES, c, lane + 4 * LANES);
+            var c5 = fromArray(SPECIES, c, lane + 5 * LANES);
+            var plusK = broadcast(SPECIES, k);
+            t0.fma(plusK, c0).intoArray(result, lane);
+            t1.fma(plusK, c1).intoArray(result, lane + LANES);
+            t2.fma(plusK, c2).intoArray(result, lane + 2 * LANES);
+            t3.fma(plusK, c3).intoArray(result, lane + 3 * LANES);
+            t4.fma(plusK, c4).intoArray(result, lane + 4 * LANES);
+            t5.fma(plusK, c5).intoArray(result, lane + 5 * LANES);
+            if (difference != null) {
+                var minusK = broadcast(SPECIES, -k);
+                t0.fma(minusK, c0).intoArray(difference, lane);
+                t1.fma(minusK, c1).intoArray(difference, lane + LANES);
+                t2.fma(minusK, c2).intoArray(difference, lane + 2 * LANES);
+                t3.fma(minusK, c3).intoArray(difference, lane + 3 * LANES);
+                t4.fma(minusK, c4).intoArray(difference, lane + 4 * LANES);
+                t5.fma(minusK, c5).intoArray(difference, lane + 5 * LANES);
+            }
+        } else {
+            t0.intoArray(result, lane);
+            t1.intoArray(result, lane + LANES);
+            t2.intoArray(result, lane + 2 * LANES);
+            t3.intoArray(result, lane + 3 * LANES);
+            t4.intoArray(result, lane + 4 * LANES);
+            t5.intoArray(result, lane + 5 * LANES);
+        }
     }
 
-    static void square(double[] square, double[] a, int lane) {
+    static void square(
+            double[] result, double @Nullable [] difference, double @Nullable [] c, double k, double[] a, int lane) {
         var a0 = fromArray(SPECIES, a, lane);
         var a1 = fromArray(SPECIES, a, lane + LANES);
         var a2 = fromArray(SPECIES, a, lane + 2 * LANES);
@@ -248,11 +294,43 @@ final class VectorProducts {
         var carry3 = t3.add(round3).sub(round3);
         var carry4 = t4.add(round4).sub(round4);
         var carry5 = t5.add(round5).sub(round5);
-        carry5.fma(wrap, t0.sub(carry0)).intoArray(square, lane);
-        t1.sub(carry1).add(carry0).intoArray(square, lane + LANES);
-        t2.sub(carry2).add(carry1).intoArray(square, lane + 2 * LANES);
-        t3.sub(carry3).add(carry2).intoArray(square, lane + 3 * LANES);
-        t4.sub(carry4).add(carry3).intoArray(square, lane + 4 * LANES);
-        t5.sub(carry5).add(carry4).intoArray(square, lane + 5 * LANES);
+        t0 = carry5.fma(wrap, t0.sub(carry0));
+        t1 = t1.sub(carry1).add(carry0);
+        t2 = t2.sub(carry2).add(carry1);
+        t3 = t3.sub(carry3).add(carry2);
+        t4 = t4.sub(carry4).add(carry3);
+        t5 = t5.sub(carry5).add(carry4);
+
+        if (c != null) {
+            var c0 = fromArray(SPECIES, c, lane);
+            var c1 = fromArray(SPECIES, c, lane + LANES);
+            var c2 = fromArray(SPECIES, c, lane + 2 * LANES);
+            var c3 = fromArray(SPECIES, c, lane + 3 * LANES);
+            var c4 = fromArray(SPECIES, c, lane + 4 * LANES);
+            var c5 = fromArray(SPECIES, c, lane + 5 * LANES);
+            var plusK = broadcast(SPECIES, k);
+            t0.fma(plusK, c0).intoArray(result, lane);
+            t1.fma(plusK, c1).intoArray(result, lane + LANES);
+            t2.fma(plusK, c2).intoArray(result, lane + 2 * LANES);
+            t3.fma(plusK, c3).intoArray(result, lane + 3 * LANES);
+            t4.fma(plusK, c4).intoArray(result, lane + 4 * LANES);
+            t5.fma(plusK, c5).intoArray(result, lane + 5 * LANES);
+            if (difference != null) {
+                var minusK = broadcast(SPECIES, -k);
+                t0.fma(minusK, c0).intoArray(difference, lane);
+                t1.fma(minusK, c1).intoArray(difference, lane + LANES);
+                t2.fma(minusK, c2).intoArray(difference, lane + 2 * LANES);
+                t3.fma(minusK, c3).intoArray(difference, lane + 3 * LANES);
+                t4.fma(minusK, c4).intoArray(difference, lane + 4 * LANES);
+                t5.fma(minusK, c5).intoArray(difference, lane + 5 * LANES);
+            }
+        } else {
+            t0.intoArray(result, lane);
+            t1.intoArray(result, lane + LANES);
+            t2.intoArray(result, lane + 2 * LANES);
+            t3.intoArray(result, lane + 3 * LANES);
+            t4.intoArray(result, lane + 4 * LANES);
+            t5.intoArray(result, lane + 5 * LANES);
+        }
     }
 }

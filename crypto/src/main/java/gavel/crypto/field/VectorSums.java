@@ -12,7 +12,7 @@ import static jdk.incubator.vector.DoubleVector.fromArray;
 final class VectorSums {
     private VectorSums() {}
 
-    static void sumAndDifference(double[] sum, double[] difference, double k, double[] a, double[] b, int lane) {
+    static void plusMinus(double[] sum, double[] difference, double[] c, double k, double[] a, int lane) {
         var factor = broadcast(SPECIES, k);
         var a0 = fromArray(SPECIES, a, lane).mul(factor);
         var a1 = fromArray(SPECIES, a, lane + LANES).mul(factor);
@@ -20,24 +20,24 @@ final class VectorSums {
         var a3 = fromArray(SPECIES, a, lane + 3 * LANES).mul(factor);
         var a4 = fromArray(SPECIES, a, lane + 4 * LANES).mul(factor);
         var a5 = fromArray(SPECIES, a, lane + 5 * LANES).mul(factor);
-        var b0 = fromArray(SPECIES, b, lane);
-        var b1 = fromArray(SPECIES, b, lane + LANES);
-        var b2 = fromArray(SPECIES, b, lane + 2 * LANES);
-        var b3 = fromArray(SPECIES, b, lane + 3 * LANES);
-        var b4 = fromArray(SPECIES, b, lane + 4 * LANES);
-        var b5 = fromArray(SPECIES, b, lane + 5 * LANES);
-        a0.add(b0).intoArray(sum, lane);
-        a1.add(b1).intoArray(sum, lane + LANES);
-        a2.add(b2).intoArray(sum, lane + 2 * LANES);
-        a3.add(b3).intoArray(sum, lane + 3 * LANES);
-        a4.add(b4).intoArray(sum, lane + 4 * LANES);
-        a5.add(b5).intoArray(sum, lane + 5 * LANES);
-        a0.sub(b0).intoArray(difference, lane);
-        a1.sub(b1).intoArray(difference, lane + LANES);
-        a2.sub(b2).intoArray(difference, lane + 2 * LANES);
-        a3.sub(b3).intoArray(difference, lane + 3 * LANES);
-        a4.sub(b4).intoArray(difference, lane + 4 * LANES);
-        a5.sub(b5).intoArray(difference, lane + 5 * LANES);
+        var c0 = fromArray(SPECIES, c, lane);
+        var c1 = fromArray(SPECIES, c, lane + LANES);
+        var c2 = fromArray(SPECIES, c, lane + 2 * LANES);
+        var c3 = fromArray(SPECIES, c, lane + 3 * LANES);
+        var c4 = fromArray(SPECIES, c, lane + 4 * LANES);
+        var c5 = fromArray(SPECIES, c, lane + 5 * LANES);
+        c0.add(a0).intoArray(sum, lane);
+        c1.add(a1).intoArray(sum, lane + LANES);
+        c2.add(a2).intoArray(sum, lane + 2 * LANES);
+        c3.add(a3).intoArray(sum, lane + 3 * LANES);
+        c4.add(a4).intoArray(sum, lane + 4 * LANES);
+        c5.add(a5).intoArray(sum, lane + 5 * LANES);
+        c0.sub(a0).intoArray(difference, lane);
+        c1.sub(a1).intoArray(difference, lane + LANES);
+        c2.sub(a2).intoArray(difference, lane + 2 * LANES);
+        c3.sub(a3).intoArray(difference, lane + 3 * LANES);
+        c4.sub(a4).intoArray(difference, lane + 4 * LANES);
+        c5.sub(a5).intoArray(difference, lane + 5 * LANES);
     }
 
     static void lookUp(double[] result, double[][] table, double[] digits, double parity, int lane) {

@@ -106,11 +106,23 @@ final class Warmer {
         double[] zeros = field.register();
         double[] result = field.register();
         return List.of(
-                () -> field.multiply(result, zeros, zeros),
-                () -> field.square(result, zeros),
-                () -> field.sumAndDifference(result, result, 1, zeros, zeros),
+                inTurn(
+                        () -> field.multiply(result, zeros, zeros),
+                        () -> field.plusMinusProduct(result, null, zeros, 1, zeros, zeros),
+                        () -> field.plusMinusProduct(result, result, zeros, 1, zeros, zeros)),
+                inTurn(
+                        () -> field.square(result, zeros),
+                        () -> field.plusMinusSquare(result, null, zeros, 1, zeros),
+                        () -> field.plusMinusSquare(result, result, zeros, 1, zeros)),
+                () -> field.plusMinus(result, result, zeros, 1, zeros),
                 () -> field.lookUp(result, table, zeros, Parity.ODD),
                 () -> field.lookUpStored(result, zeros, 0, zeros, Parity.ODD));
+    }
+
+    /** The ways through one routine. C2 would leave out a way that it had never seen taken. */
+    private static Runnable inTurn(Runnable... ways) {
+        AtomicLong calls = new AtomicLong();
+        return () -> ways[Math.floorMod(calls.getAndIncrement(), ways.length)].run();
     }
 
     /** Whether there is a Vector API, a C2 to compile it, fused multiply-add, and vectors wide enough to beat longs. */

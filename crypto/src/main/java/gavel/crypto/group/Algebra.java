@@ -3,8 +3,6 @@ package gavel.crypto.group;
 import gavel.crypto.field.Field;
 import gavel.crypto.field.Field.Parity;
 import gavel.crypto.field.Limbs;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,10 +52,9 @@ final class Algebra<E> {
 
     /** The low 255 bits of each of the first {@code count} encodings, or of as many as there are lanes. */
     E read(byte[] from, int offset, int stride, int count) {
-        ByteBuffer in = ByteBuffer.wrap(from).order(ByteOrder.LITTLE_ENDIAN);
         for (int lane = 0; lane < Math.min(lanes, count); lane++) {
             for (int i = 0; i < words.length; i++) {
-                words[i] = in.getLong(offset + lane * stride + 8 * i);
+                words[i] = Words.get(from, offset + lane * stride + 8 * i);
             }
             Limbs.fromWords(words, limbs, limbOffsets[lane]);
         }
@@ -68,13 +65,12 @@ final class Algebra<E> {
 
     /** Writes the lanes as consecutive encodings from {@code first} on, as far as there is room. */
     void write(E a, int topBits, byte[] to, int first) {
-        ByteBuffer out = ByteBuffer.wrap(to).order(ByteOrder.LITTLE_ENDIAN).position(first * Element.SIZE);
-        for (int lane = 0; lane < lanes && out.hasRemaining(); lane++) {
+        for (int lane = 0; lane < Math.min(lanes, to.length / Element.SIZE - first); lane++) {
             reduce(a, lane);
-            out.putLong(words[0])
-                    .putLong(words[1])
-                    .putLong(words[2])
-                    .putLong(words[3] | (long) (topBits >>> lane) << 63);
+            words[3] |= (long) (topBits >>> lane) << 63;
+            for (int i = 0; i < words.length; i++) {
+                Words.put(to, (first + lane) * Element.SIZE + 8 * i, words[i]);
+            }
         }
     }
 
@@ -85,18 +81,20 @@ final class Algebra<E> {
     }
 
     E square(E a) {
-        return squareRepeatedly(a, 1);
+        E result = next();
+        field.square(result, a);
+        return result;
     }
 
     E plus(E a, E b) {
         E result = next();
-        field.sumAndDifference(result, unused, 1, a, b);
+        field.plusMinus(result, unused, a, 1, b);
         return result;
     }
 
     E minus(E a, E b) {
         E result = next();
-        field.sumAndDifference(unused, result, 1, a, b);
+        field.plusMinus(unused, result, a, 1, b);
         return result;
     }
 
@@ -144,7 +142,7 @@ final class Algebra<E> {
 
     /** The power p - 2, which is 8(p - 5)/8 + 3. */
     E invert(E a) {
-        return times(squareRepeatedly(rootPower(a), 3), times(square(a), a));
+        return shiftIn(rootPower(a), 3, times(square(a), a));
     }
 
     InverseRoot<E> inverseRoot(E a) {
@@ -163,25 +161,23 @@ final class Algebra<E> {
 
     /** The power (p - 5)/8 = 2^252 - 3. Each onesN is the power 2^N - 1. */
     private E rootPower(E a) {
-        E ones2 = times(square(a), a);
-        E ones4 = times(squareRepeatedly(ones2, 2), ones2);
-        E ones5 = times(square(ones4), a);
-        E ones10 = times(squareRepeatedly(ones5, 5), ones5);
-        E ones20 = times(squareRepeatedly(ones10, 10), ones10);
-        E ones25 = times(squareRepeatedly(ones20, 5), ones5);
-        E ones50 = times(squareRepeatedly(ones25, 25), ones25);
-        E ones100 = times(squareRepeatedly(ones50, 50), ones50);
-        E ones200 = times(squareRepeatedly(ones100, 100), ones100);
-        E ones250 = times(squareRepeatedly(ones200, 50), ones50);
-        return times(squareRepeatedly(ones250, 2), a);
+        E ones2 = shiftIn(a, 1, a);
+        E ones5 = shiftIn(shiftIn(ones2, 2, ones2), 1, a);
+        E ones10 = shiftIn(ones5, 5, ones5);
+        E ones25 = shiftIn(shiftIn(ones10, 10, ones10), 5, ones5);
+        E ones50 = shiftIn(ones25, 25, ones25);
+        E ones100 = shiftIn(ones50, 50, ones50);
+        E ones250 = shiftIn(shiftIn(ones100, 100, ones100), 50, ones50);
+        return shiftIn(ones250, 2, a);
     }
 
-    private E squareRepeatedly(E a, int times) {
-        E result = next();
-        field.square(result, a);
-        for (int i = 1; i < times; i++) {
+    /** The power of {@code high}, moved up by some bits, plus the power of {@code low}. */
+    private E shiftIn(E high, int bits, E low) {
+        E result = square(high);
+        for (int i = 1; i < bits; i++) {
             field.square(result, result);
         }
+        field.multiply(result, result, low);
         return result;
     }
 

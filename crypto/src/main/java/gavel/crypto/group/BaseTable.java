@@ -9,10 +9,7 @@ import java.util.List;
 
 /** A point's multiples j * 16^i, for j from 0 to 8. With them a multiplication is 64 additions and no doubling. */
 final class BaseTable {
-    /** At each position, that position's table times its scalar. */
-    record Term(List<BaseTable> tables, Digits scalars) {}
-
-    private static final int WINDOWS = Math.ceilDiv(Digits.FULL_BITS, 4);
+    private static final int WINDOWS = Digits.WINDOWS;
 
     // A window is three columns, each with one coordinate of every entry.
     private static final int X = 0;
@@ -21,9 +18,17 @@ final class BaseTable {
     private static final int WINDOW = 3 * Y;
 
     private final double[] table = new double[WINDOWS * WINDOW];
+    private final PointBatch halves;
 
     BaseTable(PointBatch point) {
-        fill(point.fields().forCount(WINDOWS), powers(new Curve<>(point.fields().forCount(1)), point));
+        double[] powers = powers(new Curve<>(point.fields().forCount(1)), point);
+        fill(point.fields().forCount(WINDOWS), powers);
+        halves = PointBatch.ofAffine(point.fields(), powers).select(0, WINDOWS / 2);
+    }
+
+    /** The point and 2^128 times it, to go with {@link Scalar#halves}. */
+    PointBatch halves() {
+        return halves;
     }
 
     /** The point times each scalar, as stored points. Constant time. */
@@ -49,39 +54,34 @@ final class BaseTable {
         return products;
     }
 
-    /** Adds the terms to each of the points. The scalars must be public. */
-    static <E> double[] addTerms(Field<E> field, PointBatch points, List<Term> terms) {
+    /** At each position, that position's table times its scalar, which must be public. */
+    static <E> double[] multiplyEach(Field<E> field, List<BaseTable> tables, Digits scalars) {
         Curve<E> curve = new Curve<>(field);
         Point<E> sum = curve.point();
         Addend<E> addend = curve.addend();
-        double[] sums = new double[points.stored().length];
-        for (int first = 0; first < points.size(); first += curve.lanes) {
-            curve.load(sum, points.stored(), first);
-            int inUse = Math.min(curve.lanes, points.size() - first);
-            for (Term term : terms) {
-                for (int window = 0; window < WINDOWS; window++) {
-                    loadEntries(field, addend, term, first, inUse, window);
-                    curve.prepareInPlace(addend);
-                    curve.addAffine(sum, addend);
+        double[] products = new double[tables.size() * Curve.POINT];
+        for (int first = 0; first < tables.size(); first += curve.lanes) {
+            curve.setIdentity(sum);
+            for (int window = 0; window < WINDOWS; window++) {
+                for (int lane = 0; lane < curve.lanes; lane++) {
+                    // Lanes past the end repeat the last position.
+                    int at = Math.min(first + lane, tables.size() - 1);
+                    tables.get(at).loadEntry(field, addend, lane, window, scalars.digit(at, 4 * window, 4));
                 }
+                curve.prepareInPlace(addend);
+                curve.addAffine(sum, addend);
             }
-            curve.store(sum, sums, first);
+            curve.store(sum, products, first);
         }
-        return sums;
+        return products;
     }
 
-    /** Lanes past those in use repeat the last. */
-    private static <E> void loadEntries(Field<E> field, Addend<E> to, Term term, int first, int inUse, int window) {
-        for (int lane = 0; lane < field.lanes(); lane++) {
-            int position = first + Math.min(lane, inUse - 1);
-            double[] table = term.tables.get(position).table;
-            int digit = term.scalars.digit(position, 4 * window, 4);
-            int at = window * WINDOW + Math.abs(digit) * Limbs.COUNT;
-            double sign = digit >> 31 | 1;
-            field.load(to.minus(), lane, table, at + X, sign);
-            field.load(to.plus(), lane, table, at + Y, 1);
-            field.load(to.t2d(), lane, table, at + T2D, sign);
-        }
+    private <E> void loadEntry(Field<E> field, Addend<E> to, int lane, int window, int digit) {
+        int at = window * WINDOW + Math.abs(digit) * Limbs.COUNT;
+        double sign = digit >> 31 | 1;
+        field.load(to.minus(), lane, table, at + X, sign);
+        field.load(to.plus(), lane, table, at + Y, 1);
+        field.load(to.t2d(), lane, table, at + T2D, sign);
     }
 
     /** The point times each power of 16. */
@@ -96,6 +96,7 @@ final class BaseTable {
         return powers;
     }
 
+    /** It leaves the powers with z = 1. */
     private <E> void fill(Field<E> field, double[] powers) {
         Curve<E> curve = new Curve<>(field);
         Algebra<E> f = new Algebra<>(field);
@@ -111,6 +112,9 @@ final class BaseTable {
                 E x = f.times(multiple.x(), zInv);
                 E y = f.times(multiple.y(), zInv);
                 E t2d = f.times(x, y);
+                if (entry == 1) {
+                    curve.store(new Point<>(x, y, f.one, t2d), powers, first);
+                }
                 curve.timesTwiceD(t2d, t2d);
                 for (int lane = 0; lane < Math.min(curve.lanes, WINDOWS - first); lane++) {
                     int at = (first + lane) * WINDOW + entry * Limbs.COUNT;

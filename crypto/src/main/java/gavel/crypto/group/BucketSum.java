@@ -5,7 +5,9 @@ import gavel.crypto.field.Fields;
 import gavel.crypto.field.Limbs;
 import gavel.crypto.group.Curve.Addend;
 import gavel.crypto.group.Curve.Point;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One sum of many points times public scalars: Pippenger's method, with a window of the scalars in each lane.
@@ -15,39 +17,51 @@ import java.util.Arrays;
  * A point with digit m is then in m of the saved sums, so their total is the window's.
  */
 final class BucketSum<E> {
+    /** Points and a scalar for each. Short scalars should have a term of their own, which high windows then skip. */
+    record Term(PointBatch points, Digits scalars) {}
+
+    /** Consecutive points of a term, and the bits of its longest scalar. */
+    private record Run(Term term, int first, int count, int bits) {}
+
     /** At 8 bits, the windows of a 128-bit weight fill 16 lanes exactly. */
     private static final int MAX_WIDTH = 8;
 
     /** Longer sums go in slices, so that the addends stay in the second-level cache. */
-    private static final int SLICE = 2048;
+    private static final int SLICE = 2200;
 
-    // A stored addend. Each point has two: its own, then its negative's.
+    // A stored addend. Its negative has the two sums swapped, and the second t2d.
     private static final int PLUS = 0;
     private static final int MINUS = Limbs.COUNT;
     private static final int T2D = 2 * Limbs.COUNT;
-    private static final int Z = 3 * Limbs.COUNT;
+    private static final int NEGATED_T2D = 3 * Limbs.COUNT;
+    private static final int Z = 4 * Limbs.COUNT;
 
-    /** Up to 1.2 MB for each thread, which would otherwise be most of what checking a bid allocates. */
-    private static final ThreadLocal<double[]> SCRATCH = ThreadLocal.withInitial(() -> new double[0]);
+    /** Up to 1.1 MB for each thread, which would otherwise be most of what checking a bid allocates. */
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    private static final class Scratch {
+        private double[] points = new double[0];
+        private int[] order = new int[0];
+    }
 
     private final Field<E> field;
     private final Curve<E> curve;
     private final int lanes;
-    private final PointBatch batch;
-    private final Digits scalars;
     private final int width;
+    private final int windows;
     private final int magnitudes;
+    private final boolean affine;
     private final int addendSize;
     private final Point<E> running;
     private final Point<E> total;
     private final Addend<E> addend;
 
-    /** The saved sums, by lane and magnitude, then the slice's addends. */
-    private final double[] scratch;
+    /** The saved sums, by magnitude and lane, then the slice's addends. */
+    private final double[] points;
 
     private final int addendsStart;
 
-    /** For each step and lane, where the addend is. */
+    /** For each step and lane, twice the addend's place in the slice, plus 1 to subtract it. */
     private final int[] order;
 
     /** For each lane and magnitude m, the number of steps after which every digit of m or more has been added. */
@@ -55,56 +69,96 @@ final class BucketSum<E> {
 
     private final int[] sliceDigits;
     private final int[] offsets;
+    private final int[] minusOffsets;
 
-    private BucketSum(Field<E> field, PointBatch batch, Digits scalars, int bits) {
+    private BucketSum(Field<E> field, List<List<Run>> slices, int bits) {
         this.field = field;
-        this.batch = batch;
-        this.scalars = scalars;
         curve = new Curve<>(field);
         lanes = curve.lanes;
-        int slice = Math.min(batch.size(), SLICE);
-        width = cheapestWidth(slice, bits, lanes);
+        width = cheapestWidth(slices, bits, lanes);
+        windows = Math.ceilDiv(bits, width);
         magnitudes = 1 << (width - 1);
-        addendSize = batch.isAffine() ? Z : Z + Limbs.COUNT;
+        affine = slices.stream().flatMap(List::stream).allMatch(run -> run.term.points.isAffine());
+        addendSize = affine ? Z : Z + Limbs.COUNT;
         running = curve.point();
         total = curve.point();
         addend = curve.addend();
+        int longestSlice = countReaching(slices.getFirst(), 0);
         addendsStart = lanes * magnitudes * Curve.POINT;
-        scratch = scratch(addendsStart + 2 * slice * addendSize);
-        order = new int[slice * lanes];
+        Scratch scratch = SCRATCH.get();
+        if (scratch.points.length < addendsStart + longestSlice * addendSize) {
+            scratch.points = new double[addendsStart + longestSlice * addendSize];
+        }
+        if (scratch.order.length < longestSlice * lanes) {
+            scratch.order = new int[longestSlice * lanes];
+        }
+        points = scratch.points;
+        order = scratch.order;
         ends = new int[lanes][magnitudes + 1];
-        sliceDigits = new int[slice];
+        sliceDigits = new int[longestSlice];
         offsets = new int[lanes];
+        minusOffsets = new int[lanes];
     }
 
     /** The sum, as one stored point. */
-    static double[] of(Fields fields, PointBatch batch, Digits scalars) {
-        int bits = scalars.bits();
-        BucketSum<?> sum = new BucketSum<>(fields.forCount(Math.max(batch.size(), bits / 4)), batch, scalars, bits);
-        return join(new Curve<>(fields.forCount(1)), sum.windowSums(Math.ceilDiv(bits, sum.width)), sum.width);
+    static double[] of(Fields fields, List<Term> terms) {
+        List<List<Run>> slices = slices(terms);
+        int bits =
+                slices.stream().flatMap(List::stream).mapToInt(Run::bits).max().orElse(1);
+        int parallel = Math.max(countReaching(slices.getFirst(), 0), bits / 4);
+        BucketSum<?> sum = new BucketSum<>(fields.forCount(parallel), slices, bits);
+        return join(new Curve<>(fields.forCount(1)), sum.windowSums(slices), sum.width);
     }
 
-    private static int cheapestWidth(int count, int bits, int lanes) {
+    /** At least one slice, and none longer than the first. Long scalars come first, so that fewer slices have any. */
+    private static List<List<Run>> slices(List<Term> terms) {
+        List<Run> whole = new ArrayList<>();
+        terms.forEach(term -> whole.add(new Run(term, 0, term.points.size(), term.scalars.bits())));
+        whole.sort((a, b) -> b.bits - a.bits);
+        List<List<Run>> slices = new ArrayList<>(List.of(new ArrayList<>()));
+        int room = SLICE;
+        for (Run run : whole) {
+            int first = 0;
+            while (first < run.count) {
+                if (room == 0) {
+                    slices.add(new ArrayList<>());
+                    room = SLICE;
+                }
+                int count = Math.min(room, run.count - first);
+                slices.getLast().add(new Run(run.term, first, count, run.bits));
+                first += count;
+                room -= count;
+            }
+        }
+        return slices;
+    }
+
+    /** How many of a slice's points may have a digit at this bit. They are its first. */
+    private static int countReaching(List<Run> slice, int bit) {
+        int count = 0;
+        for (Run run : slice) {
+            count += run.bits > bit ? run.count : 0;
+        }
+        return count;
+    }
+
+    /** A saved sum costs about one and a half additions, and joining a window about half of one. */
+    private static int cheapestWidth(List<List<Run>> slices, int bits, int lanes) {
         int best = 1;
-        for (int width = 2; width <= MAX_WIDTH; width++) {
-            if (additions(count, bits, lanes, width) < additions(count, bits, lanes, best)) {
+        long leastAdditions = Long.MAX_VALUE;
+        for (int width = 1; width <= MAX_WIDTH; width++) {
+            long additions = bits / width / 2;
+            for (List<Run> slice : slices) {
+                for (int bit = 0; countReaching(slice, bit) > 0; bit += lanes * width) {
+                    additions += countReaching(slice, bit) + (3 << width) / 4;
+                }
+            }
+            if (additions < leastAdditions) {
+                leastAdditions = additions;
                 best = width;
             }
         }
         return best;
-    }
-
-    /** A saved sum costs about one and a half additions, and joining a window about half of one. */
-    private static int additions(int count, int bits, int lanes, int width) {
-        int windows = Math.ceilDiv(bits, width);
-        return Math.ceilDiv(windows, lanes) * (count + (3 << width) / 4) + windows / 2;
-    }
-
-    private static double[] scratch(int length) {
-        if (SCRATCH.get().length < length) {
-            SCRATCH.set(new double[length]);
-        }
-        return SCRATCH.get();
     }
 
     /** Horner's rule. It is one chain of doublings, so it gains nothing from lanes. */
@@ -112,74 +166,82 @@ final class BucketSum<E> {
         Point<E> sum = curve.point();
         Point<E> next = curve.point();
         Addend<E> addend = curve.addend();
-        int top = windowSums.length / Curve.POINT - 1;
-        curve.load(sum, windowSums, top);
-        for (int window = top - 1; window >= 0; window--) {
-            curve.twice(sum, width);
+        curve.setIdentity(sum);
+        for (int window = windowSums.length / Curve.POINT - 1; window >= 0; window--) {
             curve.load(next, windowSums, window);
             curve.prepare(addend, next);
-            curve.add(sum, addend);
+            curve.add(sum, addend, false, window > 0 ? width : 0);
         }
         double[] result = new double[Curve.POINT];
         curve.store(sum, result, 0);
         return result;
     }
 
-    private double[] windowSums(int windows) {
+    private double[] windowSums(List<List<Run>> slices) {
         double[] sums = new double[windows * Curve.POINT];
-        for (int first = 0; first < batch.size(); first += SLICE) {
-            int count = Math.min(SLICE, batch.size() - first);
-            storeAddends(first, count);
-            for (int window = 0; window < windows; window += lanes) {
-                int steps = 0;
-                for (int lane = 0; lane < lanes; lane++) {
-                    // A lane past the last window repeats it, and is not stored.
-                    steps = Math.max(steps, sort(lane, Math.min(window + lane, windows - 1), first, count));
-                }
-                run(steps);
-                if (first == 0) {
-                    curve.setIdentity(total);
-                } else {
-                    curve.load(total, sums, window);
-                }
-                addSavedSums();
-                curve.store(total, sums, window);
+        curve.setIdentity(total);
+        for (int window = 0; window < windows; window += lanes) {
+            curve.store(total, sums, window);
+        }
+        for (List<Run> slice : slices) {
+            int place = 0;
+            for (Run run : slice) {
+                storeAddends(run, place);
+                place += run.count;
+            }
+            for (int window = 0; countReaching(slice, window * width) > 0; window += lanes) {
+                addWindows(slice, window, sums);
             }
         }
         return sums;
     }
 
-    private void storeAddends(int first, int count) {
+    private void addWindows(List<Run> slice, int firstWindow, double[] sums) {
+        int count = countReaching(slice, firstWindow * width);
+        int steps = 0;
+        for (int lane = 0; lane < lanes; lane++) {
+            // A lane past the last window repeats it, and is not stored.
+            readDigits(slice, count, Math.min(firstWindow + lane, windows - 1));
+            steps = Math.max(steps, sort(lane, count));
+        }
+        run(steps);
+        curve.load(total, sums, firstWindow);
+        addSavedSums();
+        curve.store(total, sums, firstWindow);
+    }
+
+    private void storeAddends(Run run, int place) {
         E negatedT2d = total.t();
-        for (int done = 0; done < count; done += lanes) {
-            curve.load(running, batch.stored(), first + done);
+        for (int done = 0; done < run.count; done += lanes) {
+            curve.load(running, run.term.points.stored(), run.first + done);
             curve.prepare(addend, running);
             curve.negate(negatedT2d, addend.t2d());
-            for (int lane = 0; lane < Math.min(lanes, count - done); lane++) {
-                int at = addendsStart + 2 * (done + lane) * addendSize;
-                storeAddend(lane, at, addend.plus(), addend.minus(), addend.t2d());
-                storeAddend(lane, at + addendSize, addend.minus(), addend.plus(), negatedT2d);
+            for (int lane = 0; lane < Math.min(lanes, run.count - done); lane++) {
+                int at = addendsStart + (place + done + lane) * addendSize;
+                field.store(addend.plus(), lane, points, at + PLUS);
+                field.store(addend.minus(), lane, points, at + MINUS);
+                field.store(addend.t2d(), lane, points, at + T2D);
+                field.store(negatedT2d, lane, points, at + NEGATED_T2D);
+                if (!affine) {
+                    field.store(addend.z(), lane, points, at + Z);
+                }
             }
         }
     }
 
-    private void storeAddend(int lane, int at, E plus, E minus, E t2d) {
-        field.store(plus, lane, scratch, at + PLUS);
-        field.store(minus, lane, scratch, at + MINUS);
-        field.store(t2d, lane, scratch, at + T2D);
-        if (!batch.isAffine()) {
-            field.store(addend.z(), lane, scratch, at + Z);
+    private void readDigits(List<Run> slice, int count, int window) {
+        for (int run = 0, place = 0; place < count; place += slice.get(run++).count) {
+            Run next = slice.get(run);
+            next.term.scalars.digits(next.first, next.count, window * width, width, sliceDigits, place);
         }
     }
 
     /** A counting sort of one window's digits. Zeros come last; it returns how many steps come before them. */
-    private int sort(int lane, int window, int first, int count) {
+    private int sort(int lane, int count) {
         int[] end = ends[lane];
         Arrays.fill(end, 0);
         for (int i = 0; i < count; i++) {
-            int digit = scalars.digit(first + i, window * width, width);
-            sliceDigits[i] = digit;
-            end[Math.abs(digit)]++;
+            end[Math.abs(sliceDigits[i])]++;
         }
         int start = 0;
         for (int magnitude = magnitudes; magnitude >= 0; magnitude--) {
@@ -189,48 +251,63 @@ final class BucketSum<E> {
         }
         for (int i = 0; i < count; i++) {
             int digit = sliceDigits[i];
-            order[end[Math.abs(digit)]++ * lanes + lane] = addendsStart + (2 * i + (digit >>> 31)) * addendSize;
+            order[end[Math.abs(digit)]++ * lanes + lane] = 2 * i + (digit >>> 31);
         }
         return end[1];
     }
 
     /** A lane that has saved its last sum goes on adding, to no effect, until the others are done. */
     private void run(int steps) {
+        // A bit for each lane in which a magnitude ends before this step.
+        int[] ending = new int[steps + 1];
+        for (int lane = 0; lane < lanes; lane++) {
+            for (int magnitude = 1; magnitude <= magnitudes; magnitude++) {
+                ending[ends[lane][magnitude]] |= 1 << lane;
+            }
+        }
         int[] unsaved = new int[lanes];
         Arrays.fill(unsaved, magnitudes);
         curve.setIdentity(running);
         for (int step = 0; step < steps; step++) {
-            saveEnded(unsaved, step);
+            saveEnded(ending[step], unsaved, step);
             addStep(step);
         }
-        saveEnded(unsaved, steps);
+        saveEnded(ending[steps], unsaved, steps);
     }
 
-    private void saveEnded(int[] unsaved, int step) {
-        for (int lane = 0; lane < lanes; lane++) {
-            while (unsaved[lane] > 0 && ends[lane][unsaved[lane]] == step) {
-                curve.storeLane(running, lane, scratch, (lane * magnitudes + --unsaved[lane]) * Curve.POINT);
-            }
+    private void saveEnded(int endingLanes, int[] unsaved, int step) {
+        for (int left = endingLanes; left != 0; left &= left - 1) {
+            int lane = Integer.numberOfTrailingZeros(left);
+            do {
+                curve.storeLane(running, lane, points, (--unsaved[lane] * lanes + lane) * Curve.POINT);
+            } while (unsaved[lane] > 0 && ends[lane][unsaved[lane]] == step);
         }
     }
 
     private void addStep(int step) {
-        System.arraycopy(order, step * lanes, offsets, 0, lanes);
-        field.gather(addend.plus(), scratch, offsets, PLUS);
-        field.gather(addend.minus(), scratch, offsets, MINUS);
-        field.gather(addend.t2d(), scratch, offsets, T2D);
-        if (batch.isAffine()) {
+        for (int lane = 0; lane < lanes; lane++) {
+            int entry = order[step * lanes + lane];
+            int at = addendsStart + (entry >> 1) * addendSize;
+            int swap = (entry & 1) * Limbs.COUNT;
+            offsets[lane] = at + swap;
+            minusOffsets[lane] = at - swap;
+        }
+        field.gather(addend.t2d(), points, offsets, T2D);
+        field.gather(addend.minus(), points, minusOffsets, MINUS);
+        field.gather(addend.plus(), points, offsets, PLUS);
+        if (affine) {
             curve.addAffine(running, addend);
         } else {
-            field.gather(addend.z(), scratch, offsets, Z);
+            // Halfway between the two offsets is the addend's own.
+            Arrays.setAll(offsets, lane -> (offsets[lane] + minusOffsets[lane]) / 2);
+            field.gather(addend.z(), points, offsets, Z);
             curve.add(running, addend);
         }
     }
 
     private void addSavedSums() {
-        Arrays.setAll(offsets, lane -> lane * magnitudes * Curve.POINT);
         for (int saved = 0; saved < magnitudes; saved++) {
-            curve.gather(running, scratch, offsets, saved * Curve.POINT);
+            curve.load(running, points, saved * lanes);
             curve.prepare(addend, running);
             curve.add(total, addend);
         }

@@ -6,7 +6,10 @@ import gavel.crypto.field.Limbs;
 /**
  * The point formulas of the curve -x^2 + y^2 = 1 + dx^2y^2, a point to a lane, over any {@link Field}. They are the
  * extended coordinates of Hisil, Wong, Carter and Dawson (2008), which hold for every pair of points and so need no
- * branches. An instance owns scratch registers: it is for one thread.
+ * branches. An addition here negates the paper's F and H, and a doubling its E and G, so that each sum comes with a
+ * product. That negates all four coordinates, and leaves the point as it is.
+ *
+ * <p>An instance owns scratch registers: it is for one thread.
  */
 final class Curve<E> {
     /** The doubles in a stored point: X, Y, Z and T, each as {@link Limbs}. */
@@ -65,16 +68,16 @@ final class Curve<E> {
     }
 
     void setIdentity(Point<E> p) {
-        field.sumAndDifference(p.x, p.t, 1, zero, zero);
-        field.sumAndDifference(p.y, p.z, 1, one, zero);
+        field.plusMinus(p.x, p.t, zero, 1, zero);
+        field.plusMinus(p.y, p.z, one, 1, zero);
     }
 
     void copy(E to, E from) {
-        field.sumAndDifference(to, unused, 1, from, zero);
+        field.plusMinus(to, unused, from, 1, zero);
     }
 
     void negate(E to, E from) {
-        field.sumAndDifference(unused, to, 1, zero, from);
+        field.plusMinus(unused, to, zero, 1, from);
     }
 
     void timesTwiceD(E to, E from) {
@@ -82,45 +85,47 @@ final class Curve<E> {
     }
 
     void prepare(Addend<E> to, Point<E> p) {
-        field.sumAndDifference(to.plus, to.minus, 1, p.y, p.x);
+        field.plusMinus(to.plus, to.minus, p.y, 1, p.x);
         copy(to.z, p.z);
         timesTwiceD(to.t2d, p.t);
     }
 
     /** Finishes an addend that was filled from a table, with y in its plus and x in its minus. */
     void prepareInPlace(Addend<E> q) {
-        field.sumAndDifference(q.plus, q.minus, 1, q.plus, q.minus);
+        field.plusMinus(q.plus, q.minus, q.plus, 1, q.minus);
     }
 
     void add(Point<E> p, Addend<E> q) {
-        field.multiply(g, p.z, q.z);
-        add(p, q.plus, q.minus, q.t2d, g, false);
+        add(p, q, false, 0);
     }
 
-    void subtract(Point<E> p, Addend<E> q) {
-        field.multiply(g, p.z, q.z);
-        add(p, /* plus= */ q.minus, /* minus= */ q.plus, q.t2d, g, true);
+    /** Adds or subtracts, and then doubles. Doublings do not read t, so only the last step computes it. */
+    void add(Point<E> p, Addend<E> q, boolean subtract, int doublings) {
+        if (subtract) {
+            crossProducts(p, /* plus= */ q.minus, /* minus= */ q.plus);
+            field.plusMinusProduct(c, null, zero, -1, p.t, q.t2d);
+        } else {
+            crossProducts(p, q.plus, q.minus);
+            field.multiply(c, p.t, q.t2d);
+        }
+        field.plusMinusProduct(g, f, c, 2, p.z, q.z);
+        finish(p);
+        doubleAndSetT(p, doublings);
     }
 
     /** Adds a point whose z is 1, without reading that z. */
     void addAffine(Point<E> p, Addend<E> q) {
-        add(p, q.plus, q.minus, q.t2d, p.z, false);
+        field.multiply(c, p.t, q.t2d);
+        crossProducts(p, q.plus, q.minus);
+        field.plusMinus(g, f, c, 2, p.z);
+        finish(p);
+        doubleAndSetT(p, 0);
     }
 
-    /** Doubles a point, at least once. Only the last doubling needs to compute t. */
     void twice(Point<E> p, int times) {
-        for (int i = 0; i < times; i++) {
-            field.sumAndDifference(e, unused, 1, p.x, p.y);
-            field.square(a, p.x);
-            field.square(b, p.y);
-            field.square(c, p.z);
-            field.square(e, e);
-            field.sumAndDifference(h, g, 1, b, a);
-            field.sumAndDifference(unused, f, 2, c, g);
-            field.sumAndDifference(unused, e, 1, e, h);
-            finish(p); // Its e times f, sizes 3 and 4, is the largest product in any formula.
+        if (times > 0) {
+            doubleAndSetT(p, times);
         }
-        field.multiply(p.t, e, h);
     }
 
     /** Loads consecutive stored points from {@code first} on. Lanes past the end repeat the last point. */
@@ -153,14 +158,22 @@ final class Curve<E> {
         field.store(p.t, lane, to, offset + T);
     }
 
-    private void add(Point<E> p, E plus, E minus, E t2d, E zz, boolean negateT) {
-        field.sumAndDifference(b, a, 1, p.y, p.x);
-        field.multiply(c, p.t, t2d);
+    /** An addition's e and h. */
+    private void crossProducts(Point<E> p, E plus, E minus) {
+        field.plusMinus(b, a, p.x, 1, p.y);
         field.multiply(a, a, minus);
-        field.multiply(b, b, plus);
-        field.sumAndDifference(negateT ? f : g, negateT ? g : f, 2, zz, c);
-        field.sumAndDifference(h, e, 1, b, a);
-        finish(p);
+        field.plusMinusProduct(e, h, a, 1, b, plus);
+    }
+
+    /** With no doubling, t comes from the e and h that an addition left. */
+    private void doubleAndSetT(Point<E> p, int doublings) {
+        for (int i = 0; i < doublings; i++) {
+            field.square(a, p.x);
+            field.plusMinusProduct(e, null, zero, -2, p.x, p.y);
+            field.plusMinusSquare(h, g, a, 1, p.y);
+            field.plusMinusSquare(f, null, g, 2, p.z);
+            finish(p);
+        }
         field.multiply(p.t, e, h);
     }
 

@@ -1,7 +1,6 @@
 package gavel.crypto.group;
 
 import gavel.crypto.field.Fields;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -20,7 +19,7 @@ final class CurveGroup implements Group {
         this.fields = fields;
         // Ed25519's base point stands for ristretto's generator, so one table serves both.
         generator =
-                new TabledBase(PointBatch.decodeEdwards(fields, HexFormat.of().parseHex("58" + "66".repeat(31)), 1));
+                new TabledBase(PointBatch.decodeEdwards(fields, HexFormat.of().parseHex("58" + "66".repeat(31)), 0, 1));
     }
 
     Fields fields() {
@@ -67,7 +66,11 @@ final class CurveGroup implements Group {
 
     @Override
     public Points combine(List<Points> batches, List<Scalar> coefficients) {
-        int size = commonSize(batches, coefficients);
+        PointBatch.requireSize(batches.size(), coefficients.size());
+        if (batches.isEmpty()) {
+            throw new IllegalArgumentException("there are no batches to combine");
+        }
+        int size = batches.getFirst().size();
         List<double[]> stored = batches.stream()
                 .map(batch -> PointBatch.sized(size, batch).stored())
                 .toList();
@@ -75,28 +78,7 @@ final class CurveGroup implements Group {
     }
 
     @Override
-    public PointBatch combineEach(List<Points> batches, List<List<Scalar>> coefficients) {
-        int size = commonSize(batches, coefficients);
-        List<WindowedSum.Term> terms = new ArrayList<>();
-        for (int j = 0; j < batches.size(); j++) {
-            PointBatch.requireSize(size, coefficients.get(j).size());
-            Digits digits = new Digits(coefficients.get(j));
-            terms.add(
-                    new WindowedSum.Term(PointBatch.sized(size, batches.get(j)).stored(), digits, digits.bits()));
-        }
-        return PointBatch.of(fields, new WindowedSum<>(fields.forCount(size)).of(terms));
-    }
-
-    @Override
     public FoldedEquations equations(int count) {
         return new FoldedEquations(this, count);
-    }
-
-    private static int commonSize(List<Points> batches, List<?> coefficients) {
-        PointBatch.requireSize(batches.size(), coefficients.size());
-        if (batches.isEmpty()) {
-            throw new IllegalArgumentException("there are no batches to combine");
-        }
-        return batches.getFirst().size();
     }
 }

@@ -8,7 +8,10 @@ import java.util.List;
  */
 final class Digits {
     /** Enough bits for any scalar, with its sign. */
-    static final int FULL_BITS = 253;
+    private static final int FULL_BITS = 253;
+
+    /** The 4-bit windows of any scalar. */
+    static final int WINDOWS = Math.ceilDiv(FULL_BITS, 4);
 
     // Each scalar is four words of two's complement between a word of zeros and a word of its sign.
     private static final int WORDS = 6;
@@ -29,16 +32,16 @@ final class Digits {
 
     /** The bits that the longest scalar needs, with its sign. Not for secrets. */
     int bits() {
-        int bits = 1;
-        for (int at = 0; at < words.length; at += WORDS) {
-            for (int word = 3; word >= 0 && 64 * word + 65 > bits; word--) {
-                long magnitude = words[at + 1 + word] ^ words[at + 5];
-                if (magnitude != 0) {
-                    bits = Math.max(bits, 64 * word + 65 - Long.numberOfLeadingZeros(magnitude));
-                }
+        for (int word = 3; word >= 0; word--) {
+            long magnitudes = 0;
+            for (int at = 0; at < words.length; at += WORDS) {
+                magnitudes |= words[at + 1 + word] ^ words[at + 5];
+            }
+            if (magnitudes != 0) {
+                return 64 * word + 65 - Long.numberOfLeadingZeros(magnitudes);
             }
         }
-        return bits;
+        return 1;
     }
 
     /**
@@ -50,6 +53,13 @@ final class Digits {
         int at = scalar * WORDS + (below >>> 6);
         long bits = words[at] >>> below | words[at + 1] << 1 << ~below;
         return (int) ((bits << (63 - width) >> (64 - width)) + (bits & 1));
+    }
+
+    /** The digits of consecutive scalars at one position. */
+    void digits(int first, int howMany, int position, int width, int[] to, int offset) {
+        for (int i = 0; i < howMany; i++) {
+            to[offset + i] = digit(first + i, position, width);
+        }
     }
 
     /** The 4-bit digits of consecutive scalars, one for each lane. Lanes past the end repeat the last scalar. */

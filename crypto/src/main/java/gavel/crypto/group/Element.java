@@ -2,8 +2,6 @@ package gavel.crypto.group;
 
 import gavel.wire.Fixed;
 import gavel.wire.MalformedException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /**
@@ -27,18 +25,18 @@ public record Element(long w0, long w1, long w2, long w3) implements Fixed {
     }
 
     public static Element read(byte[] from, int offset) {
-        ByteBuffer in = ByteBuffer.wrap(from).order(ByteOrder.LITTLE_ENDIAN);
         return new Element(
-                in.getLong(offset), in.getLong(offset + 8), in.getLong(offset + 16), in.getLong(offset + 24));
+                Words.get(from, offset),
+                Words.get(from, offset + 8),
+                Words.get(from, offset + 16),
+                Words.get(from, offset + 24));
     }
 
     public void write(byte[] to, int offset) {
-        ByteBuffer.wrap(to)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putLong(offset, w0)
-                .putLong(offset + 8, w1)
-                .putLong(offset + 16, w2)
-                .putLong(offset + 24, w3);
+        Words.put(to, offset, w0);
+        Words.put(to, offset + 8, w1);
+        Words.put(to, offset + 16, w2);
+        Words.put(to, offset + 24, w3);
     }
 
     @Override

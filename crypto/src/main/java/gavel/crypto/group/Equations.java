@@ -17,9 +17,12 @@ public interface Equations {
 
     Equations minus(FixedBase base, List<Scalar> coefficients);
 
+    /** Starts a further equation at each position. Checking them together costs less than one after the other. */
+    Equations and();
+
     /**
-     * The positions whose equation holds, wrong with a chance of about 2^-128. However many are false, this costs
-     * little more than checking each alone.
+     * The positions whose equations all hold, wrong with a chance of about 2^-128. However many are false, this
+     * costs little more than checking each alone.
      */
     BitSet holding();
 }

@@ -58,9 +58,6 @@ public interface Group {
     /** At position i, the sum over j of coefficients[j] times batches[j][i]. The coefficients must be public. */
     Points combine(List<Points> batches, List<Scalar> coefficients);
 
-    /** At position i, the sum over j of coefficients[j][i] times batches[j][i]. The coefficients must be public. */
-    Points combineEach(List<Points> batches, List<List<Scalar>> coefficients);
-
     /** Starts {@code count} equations of one shape, to be checked together. */
     Equations equations(int count);
 }

@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
-/** Curve points in the stored form of {@link Curve}. Only {@link #encode} and {@link #identities} are ristretto's. */
+/** Curve points in the stored form of {@link Curve}. Only the encodings and {@link #identities} are ristretto's. */
 final class PointBatch implements Points {
     private final Fields fields;
     private final double[] stored;
@@ -27,12 +27,16 @@ final class PointBatch implements Points {
         return new PointBatch(fields, stored, false, new BitSet(0));
     }
 
+    static PointBatch ofAffine(Fields fields, double[] stored) {
+        return new PointBatch(fields, stored, true, new BitSet(0));
+    }
+
     static PointBatch decodeRistretto(Fields fields, byte[] from, int offset, int stride, int count) {
         return decode(fields, new RistrettoEncoding<>(fields.forCount(count)), from, offset, stride, count);
     }
 
-    static PointBatch decodeEdwards(Fields fields, byte[] packed, int count) {
-        return decode(fields, new EdwardsEncoding<>(fields.forCount(count)), packed, 0, Element.SIZE, count);
+    static PointBatch decodeEdwards(Fields fields, byte[] from, int offset, int count) {
+        return decode(fields, new EdwardsEncoding<>(fields.forCount(count)), from, offset, Element.SIZE, count);
     }
 
     private static PointBatch decode(
@@ -103,7 +107,7 @@ final class PointBatch implements Points {
 
     @Override
     public BitSet identities() {
-        return RistrettoEncoding.identities(field(), stored);
+        return RistrettoEncoding.identities(stored);
     }
 
     /** The points whose order divides 8. Ristretto's identity is any whose order divides 4, so one doubling does. */
@@ -117,6 +121,11 @@ final class PointBatch implements Points {
     }
 
     @Override
+    public byte[] encodeDoubled() {
+        return new DoublingEncoder<>(field()).encode(stored);
+    }
+
+    @Override
     public PointBatch select(int... positions) {
         double[] selected = new double[Math.multiplyExact(positions.length, Curve.POINT)];
         for (int i = 0; i < positions.length; i++) {
@@ -124,6 +133,12 @@ final class PointBatch implements Points {
             System.arraycopy(stored, from, selected, i * Curve.POINT, Curve.POINT);
         }
         return new PointBatch(fields, selected, affine, new BitSet(0));
+    }
+
+    @Override
+    public PointBatch select(BitSet positions) {
+        boolean all = positions.length() == size() && positions.cardinality() == size();
+        return all ? slice(0, size()) : select(positions.stream().toArray());
     }
 
     @Override
@@ -148,31 +163,24 @@ final class PointBatch implements Points {
         return multiplySecretly(List.of(secret));
     }
 
+    @Override
+    public PointBatch multiplyPublic(Scalar scalar) {
+        return derive(new SparseSum<>(field()).of(List.of(stored), List.of(scalar)));
+    }
+
     /** Each point times its own scalar, or all times one. Constant time. */
     PointBatch multiplySecretly(List<Scalar> secrets) {
-        WindowedSum.Term term = new WindowedSum.Term(stored, new Digits(secrets), Digits.FULL_BITS);
-        return derive(new WindowedSum<>(field()).of(List.of(term)));
+        return derive(new WindowedProduct<>(field()).of(stored, new Digits(secrets)));
     }
 
     @Override
     public PointBatch weightedSum(List<Scalar> weights) {
         requireSize(size(), weights.size());
-        if (size() == 0) {
-            return identity(new Curve<>(field()));
-        }
-        return derive(BucketSum.of(fields, this, new Digits(weights)));
+        return derive(BucketSum.of(fields, List.of(new BucketSum.Term(this, new Digits(weights)))));
     }
 
     private Field<?> field() {
         return fields.forCount(size());
-    }
-
-    private <E> PointBatch identity(Curve<E> curve) {
-        Point<E> identity = curve.point();
-        curve.setIdentity(identity);
-        double[] point = new double[Curve.POINT];
-        curve.store(identity, point, 0);
-        return derive(point);
     }
 
     private <E> PointBatch addOrSubtract(Curve<E> curve, PointBatch other, boolean subtract) {
@@ -183,11 +191,7 @@ final class PointBatch implements Points {
             curve.load(point, other.stored, first);
             curve.prepare(addend, point);
             curve.load(point, stored, first);
-            if (subtract) {
-                curve.subtract(point, addend);
-            } else {
-                curve.add(point, addend);
-            }
+            curve.add(point, addend, subtract, 0);
             curve.store(point, results, first);
         }
         return derive(results);

@@ -27,6 +27,12 @@ public interface Points {
     /** The 32-byte encodings, one after another. Constant time. */
     byte[] encode();
 
+    /**
+     * The encodings of twice each point, which in a large batch cost a quarter as much. To encode products, multiply by
+     * {@link Scalar#half} and call this. Constant time.
+     */
+    byte[] encodeDoubled();
+
     default List<Element> elements() {
         byte[] packed = encode();
         List<Element> elements = new ArrayList<>(size());
@@ -58,6 +64,9 @@ public interface Points {
 
     /** Every point times one scalar. Constant time. */
     Points multiply(Scalar secret);
+
+    /** The same for a scalar that anyone may know. It costs a quarter less, and far less for a short scalar. */
+    Points multiplyPublic(Scalar scalar);
 
     /**
      * The sum of each point times its weight, as a batch of one. Short weights cost less. The timing depends on the

@@ -1,6 +1,7 @@
 package gavel.crypto.group;
 
 import gavel.crypto.field.Field;
+import gavel.crypto.field.Limbs;
 import gavel.crypto.group.Algebra.InverseRoot;
 import gavel.crypto.group.Curve.Point;
 import java.util.BitSet;
@@ -81,17 +82,13 @@ final class RistrettoEncoding<E> extends Encoding<E> {
     }
 
     /** The points that stand for the identity: the four with xy = 0. */
-    static <E> BitSet identities(Field<E> field, double[] points) {
-        Curve<E> curve = new Curve<>(field);
-        Algebra<E> f = new Algebra<>(field);
-        Point<E> p = curve.point();
-        int count = points.length / Curve.POINT;
-        BitSet identities = new BitSet(count);
-        for (int first = 0; first < count; first += curve.lanes) {
-            curve.load(p, points, first);
-            int zeros = f.isZero(p.t());
-            for (int lane = 0; lane < Math.min(curve.lanes, count - first); lane++) {
-                identities.set(first + lane, (zeros >>> lane & 1) == 1);
+    static BitSet identities(double[] points) {
+        BitSet identities = new BitSet();
+        long[] t = new long[4];
+        for (int i = 0; i < points.length / Curve.POINT; i++) {
+            Limbs.toWords(points, i * Curve.POINT + Curve.T, t);
+            if ((t[0] | t[1] | t[2] | t[3]) == 0) {
+                identities.set(i);
             }
         }
         return identities;

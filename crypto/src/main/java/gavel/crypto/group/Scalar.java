@@ -2,9 +2,8 @@ package gavel.crypto.group;
 
 import gavel.wire.Fixed;
 import gavel.wire.MalformedException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,16 +20,14 @@ public final class Scalar implements Fixed {
     private static final long L1 = 0xdea2f79cd6581L;
     private static final long L2 = 0x14def9L;
     private static final long L4 = 1L << 44;
-    /** -1/L modulo 2^52. */
-    private static final long L_FACTOR = 0x51da312547e1bL;
-    /** The Montgomery radix R = 2^260, then R^2 and 2^256 R, all modulo L. */
-    private static final Scalar R =
-            new Scalar(0xf48bd6721e6edL, 0x3bab5ac67e45aL, 0xfffffeb35e51bL, 0xfffffffffffffL, 0xfffffffffffL);
 
-    private static final Scalar R_SQUARED =
-            new Scalar(0x9d265e952d13bL, 0xd63c715bea69fL, 0x5be65cb687604L, 0x3dceec73d217fL, 0x9411b7c309aL);
-    private static final Scalar R_SHIFTED =
-            new Scalar(0x9f4e532df7449L, 0xda9f725df7382L, 0xf5be65cc244ccL, 0xa3dceec73d217L, 0x99411b7c309L);
+    // 2^260 is minus this number, modulo L.
+    private static final long WRAP0 = 0x31a5cf5d3ed00L;
+    private static final long WRAP1 = 0xa2f79cd658126L;
+    private static final long WRAP2 = 0x14def9deL;
+
+    /** (L + 1) / 2. */
+    private static final Scalar HALF = new Scalar(0x9318d2e7ae9f7L, 0xef517bce6b2c0L, 0xa6f7cL, 0x0L, 0x80000000000L);
 
     // Five limbs of 52 bits, so that sums of partial products need no carries.
     private final long v0;
@@ -68,8 +65,18 @@ public final class Scalar implements Fixed {
         if (number.length > 2 * SIZE) {
             throw new IllegalArgumentException("at most 64 bytes can be reduced, not " + number.length);
         }
-        byte[] wide = Arrays.copyOf(number, 2 * SIZE);
-        return montgomery(unreduced(wide, 0), R).add(montgomery(unreduced(wide, SIZE), R_SHIFTED));
+        byte[] wide = Arrays.copyOf(number, 2 * SIZE + Long.BYTES);
+        return reduced(
+                limb(wide, 0),
+                limb(wide, 1),
+                limb(wide, 2),
+                limb(wide, 3),
+                limb(wide, 4),
+                limb(wide, 5),
+                limb(wide, 6),
+                limb(wide, 7),
+                limb(wide, 8),
+                limb(wide, 9));
     }
 
     public static Scalar fromBytes(byte[] bytes) {
@@ -105,21 +112,50 @@ public final class Scalar implements Fixed {
     }
 
     public Scalar multiply(Scalar b) {
-        return montgomery(montgomery(this, b), R_SQUARED);
+        long high0 = high(v0, b.v0);
+        long high1 = high(v0, b.v1) + high(v1, b.v0);
+        long high2 = high(v0, b.v2) + high(v1, b.v1) + high(v2, b.v0);
+        long high3 = high(v0, b.v3) + high(v1, b.v2) + high(v2, b.v1) + high(v3, b.v0);
+        long high4 = high(v0, b.v4) + high(v1, b.v3) + high(v2, b.v2) + high(v3, b.v1) + high(v4, b.v0);
+        long high5 = high(v1, b.v4) + high(v2, b.v3) + high(v3, b.v2) + high(v4, b.v1);
+        long high6 = high(v2, b.v4) + high(v3, b.v3) + high(v4, b.v2);
+        long high7 = high(v3, b.v4) + high(v4, b.v3);
+        long high8 = high(v4, b.v4);
+        // A column's sum overflows, but what is left after taking off its high part does not.
+        return reduced(
+                v0 * b.v0 - (high0 << 52),
+                v0 * b.v1 + v1 * b.v0 - (high1 << 52) + high0,
+                v0 * b.v2 + v1 * b.v1 + v2 * b.v0 - (high2 << 52) + high1,
+                v0 * b.v3 + v1 * b.v2 + v2 * b.v1 + v3 * b.v0 - (high3 << 52) + high2,
+                v0 * b.v4 + v1 * b.v3 + v2 * b.v2 + v3 * b.v1 + v4 * b.v0 - (high4 << 52) + high3,
+                v1 * b.v4 + v2 * b.v3 + v3 * b.v2 + v4 * b.v1 - (high5 << 52) + high4,
+                v2 * b.v4 + v3 * b.v3 + v4 * b.v2 - (high6 << 52) + high5,
+                v3 * b.v4 + v4 * b.v3 - (high7 << 52) + high6,
+                v4 * b.v4 - (high8 << 52) + high7,
+                high8);
     }
 
-    /** The inverse, as the power L - 2. It costs about 160 multiplications. Zero gives zero. */
+    public Scalar half() {
+        return multiply(HALF);
+    }
+
+    /** The inverse, as the power L - 2. It costs about 320 multiplications. Zero gives zero. */
     public Scalar invert() {
         Scalar exponent = of(-2);
-        Scalar base = montgomery(this, R_SQUARED);
-        Scalar power = R;
+        Scalar power = ONE;
         for (int bit = 252; bit >= 0; bit--) {
-            power = montgomery(power, power);
+            power = power.multiply(power);
             if ((exponent.word(bit / 64) >>> (bit % 64) & 1) == 1) {
-                power = montgomery(power, base);
+                power = power.multiply(this);
             }
         }
-        return montgomery(power, ONE);
+        return power;
+    }
+
+    /** Two signed 128-bit numbers: this is the first plus 2^128 times the second. Not for secrets. */
+    List<Scalar> halves() {
+        long low = word(2) + (word(1) >>> 63);
+        return List.of(of128(word(0), word(1)), of128(low, word(3) + (Long.compareUnsigned(low, word(2)) < 0 ? 1 : 0)));
     }
 
     public boolean isZero() {
@@ -128,6 +164,10 @@ public final class Scalar implements Fixed {
 
     /** Bits 64i to 64i + 63, for i from 0 to 3. */
     public long word(int i) {
+        return word(i, v0, v1, v2, v3, v4);
+    }
+
+    private static long word(int i, long v0, long v1, long v2, long v3, long v4) {
         return switch (i) {
             case 0 -> v0 | v1 << 52;
             case 1 -> v1 >>> 12 | v2 << 40;
@@ -145,16 +185,14 @@ public final class Scalar implements Fixed {
         long t2 = v2 - (L2 & large) + (t1 >> 52);
         long t3 = v3 + (t2 >> 52);
         long t4 = v4 - (L4 & large) + (t3 >> 52);
-        Scalar centred = new Scalar(t0 & MASK, t1 & MASK, t2 & MASK, t3 & MASK, t4);
         for (int i = 0; i < 4; i++) {
-            to[offset + i] = centred.word(i);
+            to[offset + i] = word(i, t0 & MASK, t1 & MASK, t2 & MASK, t3 & MASK, t4);
         }
     }
 
     public void write(byte[] to, int offset) {
-        ByteBuffer out = ByteBuffer.wrap(to).order(ByteOrder.LITTLE_ENDIAN);
         for (int i = 0; i < 4; i++) {
-            out.putLong(offset + 8 * i, word(i));
+            Words.put(to, offset + 8 * i, word(i));
         }
     }
 
@@ -182,11 +220,10 @@ public final class Scalar implements Fixed {
     }
 
     private static Scalar unreduced(byte[] from, int offset) {
-        ByteBuffer in = ByteBuffer.wrap(from).order(ByteOrder.LITTLE_ENDIAN);
-        return fromWords(in.getLong(offset), in.getLong(offset + 8), in.getLong(offset + 16), in.getLong(offset + 24));
-    }
-
-    private static Scalar fromWords(long w0, long w1, long w2, long w3) {
+        long w0 = Words.get(from, offset);
+        long w1 = Words.get(from, offset + 8);
+        long w2 = Words.get(from, offset + 16);
+        long w3 = Words.get(from, offset + 24);
         return new Scalar(
                 w0 & MASK,
                 (w0 >>> 52 | w1 << 12) & MASK,
@@ -215,34 +252,31 @@ public final class Scalar implements Fixed {
         return new Scalar(t0 & MASK, t1 & MASK, t2 & MASK, t3 & MASK, t4);
     }
 
-    /** ab/R modulo L, for any a below 2^256 and b below L. */
-    private static Scalar montgomery(Scalar a, Scalar b) {
-        long t0 = 0;
-        long t1 = 0;
-        long t2 = 0;
-        long t3 = 0;
-        long t4 = 0;
-        for (int i = 0; i < 5; i++) {
-            long x = a.limb(i);
-            long first = t0 + low(x, b.v0);
-            long m = low(first, L_FACTOR);
-            t0 = t1 + ((first + low(m, L0)) >> 52) + high(x, b.v0) + high(m, L0) + low(x, b.v1) + low(m, L1);
-            t1 = t2 + high(x, b.v1) + high(m, L1) + low(x, b.v2) + low(m, L2);
-            t2 = t3 + high(x, b.v2) + high(m, L2) + low(x, b.v3);
-            t3 = t4 + high(x, b.v3) + low(x, b.v4) + low(m, L4);
-            t4 = high(x, b.v4) + (m >>> 8);
-        }
-        return wrapped(t0 - L0, t1 - L1, t2 - L2, t3, t4 - L4);
+    /**
+     * The scalar for ten limbs, each below 2^56 and the last below 2^45. Twice, the limbs past the fifth wrap round to
+     * the bottom. That leaves fewer than 2^15 times L, and the nearest multiple is taken off.
+     */
+    private static Scalar reduced(
+            long c0, long c1, long c2, long c3, long c4, long c5, long c6, long c7, long c8, long c9) {
+        long d5 = -wrapColumn(0, c9, c8, c7);
+        long d6 = -wrapColumn(0, 0, c9, c8);
+        long d7 = -high(c9, WRAP2);
+        long t0 = c0 - wrapColumn(c5, 0, 0, 0) - wrapColumn(d5, 0, 0, 0);
+        long t1 = c1 - wrapColumn(c6, c5, 0, 0) - wrapColumn(d6, d5, 0, 0);
+        long t2 = c2 - wrapColumn(c7, c6, c5, 0) - wrapColumn(d7, d6, d5, 0);
+        long t3 = c3 - wrapColumn(c8, c7, c6, c5) - wrapColumn(0, d7, d6, d5);
+        long t4 = c4 - wrapColumn(c9, c8, c7, c6) - wrapColumn(0, 0, d7, d6) - (high(d7, WRAP2) << 52);
+        long q = (t4 + (L4 >> 1)) >> 44;
+        return wrapped(t0 - low(q, L0), t1 - high(q, L0) - low(q, L1), t2 - high(q, L1) - q * L2, t3, t4 - q * L4);
     }
 
-    private long limb(int i) {
-        return switch (i) {
-            case 0 -> v0;
-            case 1 -> v1;
-            case 2 -> v2;
-            case 3 -> v3;
-            default -> v4;
-        };
+    /** One column of a number times WRAP, given the number's limb in that column and the three below it. */
+    private static long wrapColumn(long a, long b, long c, long d) {
+        return low(a, WRAP0) + high(b, WRAP0) + low(b, WRAP1) + high(c, WRAP1) + low(c, WRAP2) + high(d, WRAP2);
+    }
+
+    private static long limb(byte[] number, int i) {
+        return Words.get(number, 52 * i / 8) >>> (52 * i % 8) & MASK;
     }
 
     private static long low(long a, long b) {

@@ -1,7 +1,5 @@
 package gavel.crypto.group;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -37,10 +35,9 @@ public final class Weights {
     private static List<Scalar> draw(Cipher stream, int count) {
         List<Scalar> weights = new ArrayList<>(count);
         if (count > 0) {
-            ByteBuffer in = ByteBuffer.wrap(stream.update(new byte[count * WEIGHT_BYTES]))
-                    .order(ByteOrder.LITTLE_ENDIAN);
-            for (int i = 0; i < count; i++) {
-                weights.add(Scalar.of128(in.getLong(), in.getLong()));
+            byte[] bytes = stream.update(new byte[count * WEIGHT_BYTES]);
+            for (int at = 0; at < bytes.length; at += WEIGHT_BYTES) {
+                weights.add(Scalar.of128(Words.get(bytes, at), Words.get(bytes, at + Long.BYTES)));
             }
         }
         return weights;

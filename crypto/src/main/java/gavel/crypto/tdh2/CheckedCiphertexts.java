@@ -39,9 +39,9 @@ public final class CheckedCiphertexts {
         return claim.elements().decode(validCount()).map(points -> new Fold(this, claim, points));
     }
 
-    /** Each point less {@code blind} times its ciphertext's u. */
+    /** Each point less {@code blind} times its ciphertext's u. The blind must have been released. */
     public Points unblind(Points blinded, Scalar blind) {
-        return blind.isZero() ? blinded : blinded.subtract(points().multiply(blind));
+        return blind.isZero() ? blinded : blinded.subtract(points().multiplyPublic(blind));
     }
 
     /** The u of each valid ciphertext. */

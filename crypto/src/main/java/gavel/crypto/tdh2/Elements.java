@@ -22,6 +22,11 @@ public record Elements(byte[] packed) {
         return new Elements(points.encode());
     }
 
+    /** Twice each point, which is cheaper to encode than the point itself. */
+    public static Elements ofTwice(Points halves) {
+        return new Elements(halves.encodeDoubled());
+    }
+
     public int size() {
         return packed.length / Element.SIZE;
     }

@@ -41,7 +41,7 @@ public record KeyShare(int validator, Scalar secret) {
 
     /** The share x_j u of each valid ciphertext. */
     public Elements shares(CheckedCiphertexts ciphertexts) {
-        return Elements.of(ciphertexts.points().multiply(secret));
+        return Elements.ofTwice(ciphertexts.points().multiply(secret.half()));
     }
 
     public ProvedShares provedShares(CheckedCiphertexts ciphertexts) {

@@ -4,7 +4,7 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
-import java.util.Arrays;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
  * Exactly as many distinct validators as a key needs, and the Lagrange coefficients that combine their shares.
  *
  * <p>With m running over the validators left out, the coefficient of j is (-1)^(j-1) C(n, j) times the product of all
- * m - j, over the product of all m. The denominator is common, and for 14 of 21 a numerator has about 40 bits.
+ * m - j, over the product of all m. The denominator is common. In lowest terms, for 14 of 21, a numerator has
+ * about 22 bits, and for consecutive validators the denominator is 1.
  */
 public final class Quorum {
     private final List<Scalar> numerators;
@@ -28,11 +29,14 @@ public final class Quorum {
                 .filter(m -> !validators.contains(m))
                 .boxed()
                 .toList();
-        Scalar[] binomials = binomials(key.validators());
-        numerators = validators.stream()
-                .map(j -> product(absent, j).multiply(j % 2 == 1 ? binomials[j] : binomials[j].negate()))
+        List<BigInteger> products = validators.stream()
+                .map(j -> signedBinomial(key.validators(), j).multiply(product(absent, j)))
                 .toList();
-        scale = product(absent, 0).invert();
+        BigInteger denominator = product(absent, 0);
+        BigInteger common = products.stream().reduce(denominator, BigInteger::gcd);
+        numerators =
+                products.stream().map(product -> scalar(product.divide(common))).toList();
+        scale = scalar(denominator.divide(common)).invert();
     }
 
     public static boolean isQuorum(ThresholdKey key, List<Integer> validators) {
@@ -43,7 +47,7 @@ public final class Quorum {
 
     /** Combines each validator's shares, given in this quorum's order. It does not check that they are right. */
     public Points combine(List<Points> shares) {
-        return Group.standard().combine(shares, numerators).multiply(scale);
+        return Group.standard().combine(shares, numerators).multiplyPublic(scale);
     }
 
     /** The same for one valid element from each validator. */
@@ -64,19 +68,26 @@ public final class Quorum {
         return numerators.stream().map(scale::multiply).toList();
     }
 
-    private static Scalar product(List<Integer> numbers, int less) {
-        return numbers.stream().map(number -> Scalar.of((long) number - less)).reduce(Scalar.ONE, Scalar::multiply);
+    private static BigInteger product(List<Integer> numbers, int less) {
+        return numbers.stream()
+                .map(number -> BigInteger.valueOf((long) number - less))
+                .reduce(BigInteger.ONE, BigInteger::multiply);
     }
 
-    /** Row n of Pascal's triangle. */
-    private static Scalar[] binomials(int n) {
-        Scalar[] row = new Scalar[n + 1];
-        Arrays.fill(row, Scalar.ONE);
-        for (int top = 2; top <= n; top++) {
-            for (int j = top - 1; j > 0; j--) {
-                row[j] = row[j].add(row[j - 1]);
-            }
+    /** (-1)^(j-1) C(n, j). */
+    private static BigInteger signedBinomial(int n, int j) {
+        BigInteger result = BigInteger.ONE.negate();
+        for (int i = 1; i <= j; i++) {
+            result = result.multiply(BigInteger.valueOf(i - 1L - n)).divide(BigInteger.valueOf(i));
         }
-        return row;
+        return result;
+    }
+
+    private static Scalar scalar(BigInteger number) {
+        Scalar magnitude = Scalar.ZERO;
+        for (byte digit : number.abs().toByteArray()) {
+            magnitude = magnitude.multiply(Scalar.of(256)).add(Scalar.of(digit & 0xff));
+        }
+        return number.signum() < 0 ? magnitude.negate() : magnitude;
     }
 }

@@ -54,11 +54,11 @@ public final class Tdh2 {
                 Stream.generate(() -> Scalar.random(random)).limit(count).toList();
         List<Scalar> s =
                 Stream.generate(() -> Scalar.random(random)).limit(count).toList();
-        List<Element> u = group.generator().multiply(r).elements();
-        List<Element> k = group.fixedBase(key.key()).multiply(r).elements();
-        List<Element> uBar = second.multiply(r).elements();
-        List<Element> w = group.generator().multiply(s).elements();
-        List<Element> wBar = second.multiply(s).elements();
+        Elements u = multiples(group.generator(), r);
+        Elements k = multiples(group.fixedBase(key.key()), r);
+        Elements uBar = multiples(second, r);
+        Elements w = multiples(group.generator(), s);
+        Elements wBar = multiples(second, s);
 
         List<Ciphertext> sealed = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
@@ -108,8 +108,7 @@ public final class Tdh2 {
                 .plus(w)
                 .plus(u, e)
                 .minus(group.generator(), f)
-                .holding());
-        valid.and(group.equations(count)
+                .and()
                 .plus(wBar)
                 .plus(uBar, e)
                 .minus(group.fixedBase(SECOND_GENERATOR), f)
@@ -141,6 +140,10 @@ public final class Tdh2 {
             throw new IllegalArgumentException(
                     "a sealed message is at most " + MAX_MESSAGE_BYTES + " bytes, not " + message.length);
         }
+    }
+
+    private static Elements multiples(FixedBase base, List<Scalar> secrets) {
+        return Elements.ofTwice(base.multiply(secrets.stream().map(Scalar::half).toList()));
     }
 
     /** Only the last part varies in length, so the parts need no separators. */

@@ -59,7 +59,7 @@ public class GroupBenchmark {
 
     @Benchmark
     public byte[] decodeMultiplyEncode() {
-        return group.decode(packed).multiply(scalars.getFirst()).encode();
+        return group.decode(packed).multiply(scalars.getFirst().half()).encodeDoubled();
     }
 
     @Benchmark

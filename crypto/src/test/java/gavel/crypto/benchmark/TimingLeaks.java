@@ -80,17 +80,20 @@ public final class TimingLeaks {
             cases.add(new Case(
                     "share: multiply and encode" + on,
                     false,
-                    s -> points.multiply(s).encode()));
+                    s -> points.multiply(s.half()).encodeDoubled()));
             cases.add(new Case(
                     "seal: fixed base and encode" + on,
                     false,
                     s -> group.generator()
                             .multiply(Collections.nCopies(count, s))
-                            .encode()));
+                            .encodeDoubled()));
+            cases.add(new Case(
+                    "proof: multiply and encode" + on,
+                    false,
+                    s -> points.multiply(s).encode()));
             cases.add(new Case(
                     "sign: nonce's point" + on, false, s -> edwards.multiplyBase(Collections.nCopies(count, s))));
-            cases.add(new Case(
-                    "control: public combination" + on, true, s -> group.combine(List.of(points), List.of(s))));
+            cases.add(new Case("control: public combination" + on, true, s -> points.multiplyPublic(s)));
         }
         return cases;
     }

@@ -42,6 +42,7 @@ class GroupTest {
         assertThat(ours.valid()).isEqualTo(theirs.valid()).matches(valid -> valid.cardinality() > 100);
         assertThat(ours.identities()).isEqualTo(theirs.identities());
         assertThat(ours.encode()).isEqualTo(theirs.encode());
+        assertThat(ours.encodeDoubled()).isEqualTo(theirs.encodeDoubled());
         for (int i = 0; i < 200; i++) {
             byte[] uniform = Arrays.copyOfRange(bytes, 64 * i, 64 * i + 64);
             assertThat(group.hashToGroup(uniform)).isEqualTo(SODIUM.hashToGroup(uniform));
@@ -65,8 +66,7 @@ class GroupTest {
         assertAgree(g -> g.fixedBase(base).multiply(scalars));
         assertAgree(g ->
                 g.concat(List.of(g.decode(a), g.decode(b).multiply(secret))).slice(count / 2, 2 * count));
-        assertAgree(g -> g.combineEach(
-                List.of(g.decode(a), g.decode(b)), List.of(scalars, Weights.derive(new byte[32], count))));
+        assertAgree(g -> g.decode(a).multiplyPublic(secret));
         assertAgree(g -> g.combine(List.of(g.decode(a), g.decode(b)), List.of(secret, Scalar.of(-123_456_789))));
     }
 
@@ -79,11 +79,7 @@ class GroupTest {
             List<Element> expected = SODIUM.decode(points).multiply(scalar).elements();
             Points decoded = group.decode(points);
             assertThat(decoded.multiply(scalar).elements()).isEqualTo(expected);
-            assertThat(group.combine(List.of(decoded), List.of(scalar)).elements())
-                    .isEqualTo(expected);
-            assertThat(group.combineEach(List.of(decoded), List.of(Collections.nCopies(3, scalar)))
-                            .elements())
-                    .isEqualTo(expected);
+            assertThat(decoded.multiplyPublic(scalar).elements()).isEqualTo(expected);
             assertThat(decoded.weightedSum(List.of(scalar, Scalar.ZERO, Scalar.ZERO))
                             .element())
                     .isEqualTo(expected.getFirst());
@@ -91,7 +87,7 @@ class GroupTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 7, 16, 30, 90, 250, 1024, 2049, 5000})
+    @ValueSource(ints = {0, 1, 2, 7, 16, 30, 90, 250, 1024, 2201, 5000})
     void sumsUnderWeights(int count) {
         List<Scalar> logarithms = scalars(count);
         Points projective = group.generator().multiply(logarithms);
@@ -127,11 +123,20 @@ class GroupTest {
                         r.get(i).add(e.get(i).multiply(x.get(i))).add(Scalar.of(expected.get(i) ? 0 : 1 - i % 2 * 2)))
                 .toList();
         FixedBase base = group.fixedBase(elements(1).getFirst());
-        assertThat(group.equations(count)
-                        .plus(base.multiply(r))
-                        .plus(base.multiply(x), e)
-                        .minus(base, f)
-                        .holding())
+        Equations first = group.equations(count)
+                .plus(base.multiply(r))
+                .plus(base.multiply(x), e)
+                .minus(base, f);
+        assertThat(first.holding()).isEqualTo(expected);
+        // The errors of a further equation are the first one's negated, so that they would cancel under one weight.
+        Points zeros = base.multiply(Collections.nCopies(count, Scalar.ZERO));
+        Points right = base.multiply(IntStream.range(0, count)
+                .mapToObj(i -> r.get(i).add(e.get(i).multiply(x.get(i))))
+                .toList());
+        Points negatedErrors = base.multiply(f).subtract(right);
+        assertThat(first.and().plus(negatedErrors).holding()).isEqualTo(expected);
+        assertThat(first.and().plus(zeros).holding()).isEqualTo(expected);
+        assertThat(group.equations(count).plus(zeros).and().plus(negatedErrors).holding())
                 .isEqualTo(expected);
     }
 
@@ -149,6 +154,7 @@ class GroupTest {
         Points ours = operation.apply(group);
         Points theirs = operation.apply(SODIUM);
         assertThat(ours.elements()).isEqualTo(theirs.elements());
+        assertThat(ours.encodeDoubled()).isEqualTo(theirs.encodeDoubled());
         assertThat(ours.identities()).isEqualTo(theirs.identities());
     }
 

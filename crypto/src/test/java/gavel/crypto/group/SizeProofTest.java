@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -28,8 +29,7 @@ class SizeProofTest {
         Edwards25519 edwards = new Edwards25519(group);
         BaseTable table = new BaseTable((PointBatch) decoded);
         assertSizeOne(table.multiply(field, new Digits(scalars), 40));
-        BaseTable.Term term = new BaseTable.Term(Collections.nCopies(40, table), new Digits(scalars));
-        assertSizeOne(BaseTable.addTerms(field, (PointBatch) decoded, List.of(term)));
+        assertSizeOne(BaseTable.multiplyEach(field, Collections.nCopies(40, table), new Digits(scalars)));
         List<Points> results = List.of(
                 decoded,
                 decoded.add(decoded),
@@ -38,11 +38,11 @@ class SizeProofTest {
                 decoded.weightedSum(scalars),
                 decoded.add(decoded).weightedSum(scalars),
                 group.generator().multiply(scalars),
-                group.combine(List.of(decoded, decoded), scalars.subList(0, 2)),
-                group.combineEach(List.of(decoded, decoded), List.of(scalars, scalars)));
+                group.combine(List.of(decoded, decoded), scalars.subList(0, 2)));
         for (Points points : results) {
             assertSizeOne(((PointBatch) points).stored());
             points.encode();
+            points.encodeDoubled();
             points.identities();
         }
         edwards.multiplyBase(scalars);
@@ -54,8 +54,8 @@ class SizeProofTest {
             assertThat(List.of(point.x()[0], point.y()[0], point.t()[0])).containsOnly(1);
         }
         assertThat(field.largestProduct)
-                .as("the doubling's, which shows that sizes were tracked")
-                .isEqualTo(12);
+                .as("an affine addition's f times g, which shows that sizes were tracked")
+                .isEqualTo(9);
     }
 
     private static void assertSizeOne(double[] stored) {
@@ -99,11 +99,23 @@ class SizeProofTest {
         }
 
         @Override
-        public void sumAndDifference(int[] sum, int[] difference, int k, int[] a, int[] b) {
-            int size = Math.abs(k) * a[0] + b[0];
+        public void plusMinus(int[] sum, int[] difference, int[] c, int k, int[] a) {
+            int size = c[0] + Math.abs(k) * a[0];
             assertThat(size).isLessThanOrEqualTo(MAX_SIZE);
             sum[0] = size;
             difference[0] = size;
+        }
+
+        @Override
+        public void plusMinusProduct(int[] sum, int @Nullable [] difference, int[] c, int k, int[] a, int[] b) {
+            assertThat(sum).isNotSameAs(c);
+            multiply(sum, a, b);
+            plusMinus(sum, difference == null ? sum : difference, c, k, sum);
+        }
+
+        @Override
+        public void plusMinusSquare(int[] sum, int @Nullable [] difference, int[] c, int k, int[] a) {
+            plusMinusProduct(sum, difference, c, k, a, a);
         }
 
         @Override

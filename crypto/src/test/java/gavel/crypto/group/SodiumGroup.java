@@ -60,24 +60,16 @@ final class SodiumGroup implements Group {
 
     @Override
     public Points combine(List<Points> batches, List<Scalar> coefficients) {
-        int size = batches.getFirst().size();
-        return combineEach(
-                batches,
-                coefficients.stream().map(c -> Collections.nCopies(size, c)).toList());
-    }
-
-    @Override
-    public Points combineEach(List<Points> batches, List<List<Scalar>> coefficients) {
         requireSize(batches.size(), coefficients.size());
         return IntStream.range(0, batches.size())
-                .mapToObj(j -> scaled(batches.get(j), coefficients.get(j)))
+                .mapToObj(j -> batches.get(j).multiply(coefficients.get(j)))
                 .reduce(Points::add)
                 .orElseThrow();
     }
 
     @Override
     public Equations equations(int count) {
-        return new Sums(batch(count, _ -> Element.IDENTITY));
+        return new Sums(batch(count, _ -> Element.IDENTITY), new BitSet());
     }
 
     private static Points scaled(Points points, List<Scalar> scalars) {
@@ -144,6 +136,11 @@ final class SodiumGroup implements Group {
         }
 
         @Override
+        public byte[] encodeDoubled() {
+            return add(this).encode();
+        }
+
+        @Override
         public Points select(int... positions) {
             return new Batch(Arrays.stream(positions).mapToObj(points::get).toList(), new BitSet());
         }
@@ -169,6 +166,11 @@ final class SodiumGroup implements Group {
         }
 
         @Override
+        public Points multiplyPublic(Scalar scalar) {
+            return multiply(scalar);
+        }
+
+        @Override
         public Points weightedSum(List<Scalar> weights) {
             Element sum = scaled(this, weights).elements().stream()
                     .reduce((a, b) -> apply(Sodium.ADD, a, b))
@@ -189,10 +191,10 @@ final class SodiumGroup implements Group {
         }
     }
 
-    private record Sums(Points sums) implements Equations {
+    private record Sums(Points sums, BitSet falseBefore) implements Equations {
         @Override
         public Equations plus(Points points) {
-            return new Sums(sums.add(points));
+            return new Sums(sums.add(points), falseBefore);
         }
 
         @Override
@@ -202,12 +204,21 @@ final class SodiumGroup implements Group {
 
         @Override
         public Equations minus(FixedBase base, List<Scalar> coefficients) {
-            return new Sums(sums.subtract(base.multiply(coefficients)));
+            return new Sums(sums.subtract(base.multiply(coefficients)), falseBefore);
         }
 
         @Override
         public BitSet holding() {
-            return sums.identities();
+            BitSet holding = sums.identities();
+            holding.andNot(falseBefore);
+            return holding;
+        }
+
+        @Override
+        public Equations and() {
+            BitSet falseSoFar = holding();
+            falseSoFar.flip(0, sums.size());
+            return new Sums(sums.subtract(sums), falseSoFar);
         }
     }
 }
