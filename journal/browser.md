@@ -37,6 +37,10 @@ so this is weaker evidence that the page is complete than a stranger's client wo
 - Funds of a million or more wrapped in the middle of the number, so that 5,120,000.00 read as 5,120,000.0 above a 0.
 - Held deposits trail the receipts: just after 1,120 receipts the desk showed 800 deposits held. It now reads them again 2 s
   after a change.
+- A later look at the dark theme found nothing, and one at the failures found five faults. With its validator silent, the page
+  still showed "4 of 4 validators reachable" in green, under two notices that said the same. Before the close it counted down
+  without saying that no quorum means no receipt. A cancelled auction showed four steps to come, and its reason ran on from
+  our sentence as if it were ours. A 503 for the cluster file showed as a JSON parser's error. A wrong lot number gave the heading "Lot".
 
 All 2,000 results verify and show in 0.5 s. With a processor four times slower and 40 ms of latency it is 1.9 s, which misses
 the target of 1 s. The page makes six round trips in a row before it has the result, and that is where to start.

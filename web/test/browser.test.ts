@@ -15,6 +15,7 @@ const market = new Market();
 let deskAddress: string;
 let desk: Page;
 let today: Hex;
+let tomorrow: Hex;
 
 const see = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
 const row = (page: Page, ...texts: string[]) =>
@@ -35,7 +36,7 @@ async function rivalBids(account: string, lot: number, amountCents: bigint) {
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4", "--shards", "2");
   await market.enrol(["hydro", ...RIVALS], "100000");
-  await market.list("tomorrow", "+24h", LOTS);
+  tomorrow = await market.list("tomorrow", "+24h", LOTS);
   deskAddress = await market.desk("hydro");
   desk = await market.open(deskAddress);
 });
@@ -149,6 +150,34 @@ test("the board shows nothing of a result that was tampered with", async () => {
   await board.close();
 });
 
+test("a board whose validator has gone silent says so once, and no longer claims a quorum", async () => {
+  const board = await market.open(market.board());
+  await see(board, "4 of 4 validators reachable");
+  await board.context().setOffline(true);
+  await see(board, "may be out of date");
+  await board.getByRole("link", { name: "north" }).click();
+  await board.waitForEvent("requestfailed", (request) => request.url().includes("/auctions/"));
+  await see(board, "Unknown");
+  assert.equal(await board.getByText("validators reachable").count(), 0);
+  assert.equal(await board.getByText("not answering").count(), 1);
+
+  await board.context().setOffline(false);
+  await board.route("**/cluster.json", (route) => route.fulfill({ status: 503, body: "busy" }));
+  await board.reload();
+  await see(board, "status 503 for its cluster file");
+  await board.close();
+});
+
+test("the board says why an auction was cancelled, and shows no steps to come", async () => {
+  const storm = await market.list("storm", "+1h", LOTS);
+  await market.gavel("exchange", "cancel", "storm", "--reason", "<b>Gale</b>");
+  const board = await market.open(`${market.board()}#/auctions/${storm}`);
+  await see(board, "The exchange's reason: “<b>Gale</b>”");
+  await row(board, "north", "Never opened").waitFor();
+  assert.equal(await board.locator(".steps").count(), 0);
+  await board.close();
+});
+
 test("the client refuses a validator with another's TLS key", async () => {
   const [first, second] = market.cluster.members;
   assert.ok(first && second);
@@ -171,6 +200,7 @@ test("the client's bid stays sealed without a quorum, and wins when it returns",
   );
   signal("SIGSTOP");
   const board = await market.open(`${market.board()}#/auctions/${today}/lots/1`);
+  await see(await market.open(`${market.board()}#/auctions/${tomorrow}`), "this validator can give no receipt");
   await see(board, "It needs 1 more of: validator-3, validator-4.");
   signal("SIGCONT");
 

@@ -26,8 +26,13 @@ const TERMS: Column<Line>[] = [
     minor: true,
     cell: (lot) => orDash(lot.highest === MAX_CENTS ? undefined : lot.highest),
   },
-  { heading: "Bids", numeric: true, cell: () => <Pill tone="plain">Sealed</Pill> },
 ];
+
+const bidsAre = (state: string): Column<Line> => ({
+  heading: "Bids",
+  numeric: true,
+  cell: () => <Pill tone="plain">{state}</Pill>,
+});
 
 const RESULTS: Column<Line>[] = [
   { heading: "Winner", cell: ({ result }) => result?.winner?.account ?? <Pill tone="plain">Unsold</Pill> },
@@ -72,7 +77,12 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction }: 
         <Table
           title={results.value ? "Results" : "Lots"}
           rows={lines}
-          columns={[name, ...(results.value ? RESULTS : TERMS)]}
+          columns={[
+            name,
+            ...(results.value
+              ? RESULTS
+              : [...TERMS, bidsAre(auction.stage === "cancelled" ? "Never opened" : "Sealed")]),
+          ]}
           search={{
             label: results.value ? "Search lots and winners" : "Search lots",
             text: ({ name, result }) => `${name} ${result ? (result.winner?.account ?? "unsold") : ""}`,

@@ -1,9 +1,11 @@
 /** Where the day stands: the countdown, the stage and the quorum. */
+import { useContext } from "preact/hooks";
 import type { AuctionInfo, Cluster, Status } from "../client/index.ts";
 import { date, span, toMs } from "../ui/format.ts";
 import { useClockMs } from "../ui/hooks.ts";
 import { Pill } from "../ui/parts.tsx";
-import { silent, whatIsMissing } from "./explain.ts";
+import { shortOfQuorum, silent, whatIsMissing } from "./explain.ts";
+import { OutOfDate } from "./proved.tsx";
 import type { Pulse } from "./source.ts";
 
 const STEPS = ["Bidding", "Closing", "Opening", "Results"];
@@ -17,7 +19,11 @@ interface Props {
 
 function stageOf({ cluster, pulse, auction, hasResult }: Props, leftMs: number) {
   if (auction.stage === "cancelled") {
-    return { step: -1, headline: "Cancelled", detail: `No bid opens, and every deposit is free. ${auction.reason}` };
+    return {
+      step: undefined,
+      headline: "Cancelled",
+      detail: `No bid opens, and every deposit is free. The exchange's reason: “${auction.reason}”`,
+    };
   }
   if (auction.stage === "settled") {
     return { step: 3, headline: "Settled", detail: "Winners are charged, and every other deposit is free." };
@@ -26,7 +32,10 @@ function stageOf({ cluster, pulse, auction, hasResult }: Props, leftMs: number) 
     return { step: 3, headline: "Results are in", detail: "Settlement follows in a moment." };
   }
   if (auction.stage === "open" && leftMs > 0) {
-    return { step: 0, headline: span(leftMs), detail: "until the close. Every bid and reserve is sealed." };
+    const outage = shortOfQuorum(cluster, pulse)
+      ? " Without a quorum this validator can give no receipt, and the close does not move."
+      : "";
+    return { step: 0, headline: span(leftMs), detail: `until the close. Every bid and reserve is sealed.${outage}` };
   }
   const detail = whatIsMissing(cluster, auction, pulse);
   return { step: auction.stage === "open" ? 1 : 2, headline: "Still sealed", detail };
@@ -45,19 +54,34 @@ function Stage(props: Props) {
           {detail}
         </p>
       </div>
-      <ol class="steps">
-        {STEPS.map((name, at) => (
-          <li key={name} class={at <= step ? "reached" : ""} aria-current={at === step ? "step" : undefined}>
-            {name}
-          </li>
-        ))}
-      </ol>
-      <p class="muted">Close: {date(auction.closeNs)}</p>
+      {step !== undefined && (
+        <ol class="steps">
+          {STEPS.map((name, at) => (
+            <li key={name} class={at <= step ? "reached" : ""} aria-current={at === step ? "step" : undefined}>
+              {name}
+            </li>
+          ))}
+        </ol>
+      )}
+      <p class="muted">
+        {step === undefined ? "It was to close" : "Close"}: {date(auction.closeNs)}
+      </p>
     </section>
   );
 }
 
 export function Quorum({ cluster, pulse }: { cluster: Cluster; pulse: Pulse }) {
+  if (useContext(OutOfDate)) {
+    return (
+      <section class="card" aria-label="Validators">
+        <div class="bar">
+          <h2>Validators</h2>
+          <Pill tone="wait">Unknown</Pill>
+        </div>
+        <p class="muted">Only this validator tells the page who is reachable.</p>
+      </section>
+    );
+  }
   // Every shard needs a quorum of its own, so the weakest decides.
   const { voting, shard } = pulse.shards.reduce<Status>(
     (weakest, status) => (status && status.voting.length < weakest.voting.length ? status : weakest),

@@ -1,5 +1,5 @@
 /** The board's reasons, as sentences: why a lot ended as it did, and why lots are still sealed. */
-import type { AuctionInfo, Cluster, LotResult, RevealedRow, RowStatus } from "../client/index.ts";
+import type { AuctionInfo, Cluster, LotResult, RevealedRow, RowStatus, Status } from "../client/index.ts";
 import { count, money, stamp } from "../ui/format.ts";
 import type { Pulse } from "./source.ts";
 
@@ -69,9 +69,13 @@ export function silent(cluster: Cluster, voting: number[]): string[] {
   return cluster.members.filter((_, at) => !voting.includes(at + 1)).map((member) => member.name);
 }
 
+export function shortOfQuorum(cluster: Cluster, { shards }: Pulse): Status | undefined {
+  return shards.find((status) => status !== undefined && status.voting.length < cluster.quorum);
+}
+
 /** What an auction that is past its close, and has no result, is waiting for. */
-export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, { shards, auctions = [] }: Pulse): string {
-  const short = shards.find((status) => status !== undefined && status.voting.length < cluster.quorum);
+export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, pulse: Pulse): string {
+  const short = shortOfQuorum(cluster, pulse);
   if (short) {
     const where = cluster.shards > 1 ? ` in shard ${short.shard}` : "";
     return (
@@ -81,7 +85,7 @@ export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, { shards, 
     );
   }
   if (auction.stage === "open") {
-    const ahead = auctions.find(({ stage }) => stage === "closed" || stage === "unlocked");
+    const ahead = pulse.auctions?.find(({ stage }) => stage === "closed" || stage === "unlocked");
     return ahead
       ? `Auctions open one at a time, and ${ahead.name} is still being opened.`
       : `${cluster.quorum} validators have yet to record the close, which fixes the set of bids.`;

@@ -80,8 +80,10 @@ export function LotPage({ source, pulse, auction, lot }: AuctionProps & { lot: n
       <div>
         <a href={auctionLink(auction.id)}>← Auction {auction.name}</a>
       </div>
-      <h1>Lot {proved.value?.result.lot ?? listing.value?.lots[lot]?.name}</h1>
-      {!exists && <Notice tone="wait">This auction has no such lot.</Notice>}
+      <h1>{exists ? <>Lot {proved.value?.result.lot ?? listing.value?.lots[lot]?.name}</> : "No such lot"}</h1>
+      {!exists && (
+        <Notice tone="wait">This auction has {count(auction.lots, "lot")}, and the link names another.</Notice>
+      )}
       <Trouble error={proved.error ?? listing.error} />
       {proved.value && <Outcome source={source} lot={proved.value} />}
       {sealed && <Day cluster={cluster} pulse={pulse} auction={auction} hasResult={false} />}

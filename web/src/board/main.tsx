@@ -7,7 +7,7 @@ import { Notice } from "../ui/parts.tsx";
 import { AuctionPage, AuctionsPage } from "./auction.tsx";
 import { ALL_AUCTIONS, auctionLink, parseLink } from "./links.ts";
 import { LotPage } from "./lot.tsx";
-import { Trouble, useProved } from "./proved.tsx";
+import { OutOfDate, Trouble, useProved } from "./proved.tsx";
 import { openSource, type Pulse, pulseOf, type Source } from "./source.ts";
 
 const PULSE_MS = 2_000;
@@ -78,7 +78,9 @@ function Board({ source }: { source: Source }) {
             This validator is not answering, so the page may be out of date. Any other has a board too.
           </Notice>
         )}
-        {pulse && <Page source={source} pulse={pulse} link={link} />}
+        <OutOfDate.Provider value={error !== undefined}>
+          {pulse && <Page source={source} pulse={pulse} link={link} />}
+        </OutOfDate.Provider>
       </main>
       {pulse && (
         <footer class="stack">

@@ -1,3 +1,5 @@
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
 import { type AuctionInfo, Invalid } from "../client/index.ts";
 import { message } from "../ui/format.ts";
 import { type Polled, usePoll } from "../ui/hooks.ts";
@@ -18,7 +20,11 @@ export function useProved<T>(key: string, wanted: boolean, ask: () => Promise<T 
 
 export const mayHaveResult = (auction: AuctionInfo) => auction.stage !== "cancelled";
 
+/** Whether the pulse has stopped. The page says so once, at its top, and what the validator last said is old. */
+export const OutOfDate = createContext(false);
+
 export function Trouble({ error }: { error: unknown }) {
+  const outOfDate = useContext(OutOfDate);
   if (error instanceof Invalid) {
     return (
       <Notice tone="bad">
@@ -26,5 +32,7 @@ export function Trouble({ error }: { error: unknown }) {
       </Notice>
     );
   }
-  return error ? <Notice tone="wait">This validator is not answering ({message(error)}). Trying again.</Notice> : null;
+  return error && !outOfDate ? (
+    <Notice tone="wait">This validator is not answering ({message(error)}). Trying again.</Notice>
+  ) : null;
 }

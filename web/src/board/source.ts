@@ -34,7 +34,11 @@ const sameOrigin: Transport = async (shard, path) => {
 };
 
 export async function openSource(): Promise<Source> {
-  const cluster = new Cluster(await (await fetch("/board/cluster.json")).text());
+  const reply = await fetch("/board/cluster.json", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!reply.ok) {
+    throw new Error(`status ${reply.status} for its cluster file`);
+  }
+  const cluster = new Cluster(await reply.text());
   return { cluster, validator: new Validator(cluster, sameOrigin) };
 }
 
