@@ -82,8 +82,14 @@ final class Admission {
         }
         // A request is answered whole, so others' entries in it would wait as long as a suspect's.
         boolean mixed = arrivals.stream().anyMatch(arrival -> arrival.kind() != Intake.Kind.SUSPECT);
+        boolean bulkIsFull = lane.obstacle(true).isPresent();
         for (Intake.Arrival arrival : arrivals) {
-            if (mixed && arrival.kind() == Intake.Kind.SUSPECT) {
+            boolean unwelcome = switch (arrival.kind()) {
+                case ORDINARY -> false;
+                case BULK -> bulkIsFull;
+                case SUSPECT -> bulkIsFull || mixed;
+            };
+            if (unwelcome) {
                 arrival.seat().refuse(Reason.BUSY);
             } else {
                 Objects.requireNonNull(intakes.get(arrival.kind())).add(arrival);

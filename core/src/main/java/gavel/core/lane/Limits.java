@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.lane.BatchHeader;
 
 /** What one dishonest validator or bidder can make a process hold. Each is far above a standard day's use. */
 public final class Limits {
@@ -12,8 +13,14 @@ public final class Limits {
 
     public static final int ENTRIES_PER_REQUEST = 512;
 
-    /** Entries that wait for a batch, and likewise for each kind of check, at one entry validator. */
-    static final int WAITING_ENTRIES = 16_384;
+    /**
+     * Entries that wait for their check, and likewise for a batch, at one entry validator. Two full batches are as
+     * many as it can acknowledge before their clients would rather have been refused.
+     */
+    static final int WAITING_ENTRIES = 2 * BatchHeader.MAX_ENTRIES;
+
+    /** The same for bursts, which keep nobody else waiting. */
+    static final int WAITING_IN_BULK = 16_384;
 
     /** Entries that a voter looks at from one sender in a second. A message counts as {@link #MESSAGE_COST} more. */
     static final int ENTRIES_PER_SECOND = 120_000;

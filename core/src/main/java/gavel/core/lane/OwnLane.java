@@ -32,8 +32,8 @@ final class OwnLane {
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
     private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
 
-    /** How much of a batch bulk senders may fill. It keeps everyone else's rounds short. */
-    private static final int BULK_PER_BATCH = 512;
+    /** What bulk senders may add to one round of all the lanes, which every voter must take in before it votes. */
+    private static final int BULK_PER_ROUND = 4096;
 
     private record Waiting(Digest slot, Entries entry, List<Request.Seat> seats) {
         void release() {
@@ -79,8 +79,8 @@ final class OwnLane {
         if (isStalled()) {
             return Optional.of(self.liveness().hasQuorum() ? Reason.BUSY : Reason.NO_QUORUM);
         }
-        boolean full = (inBulk ? bulk : ordinary).size() >= Limits.WAITING_ENTRIES || !replica.hasRoom(id, taken + 1);
-        return full ? Optional.of(Reason.BUSY) : Optional.empty();
+        boolean full = inBulk ? bulk.size() >= Limits.WAITING_IN_BULK : ordinary.size() >= Limits.WAITING_ENTRIES;
+        return full || !replica.hasRoom(id, taken + 1) ? Optional.of(Reason.BUSY) : Optional.empty();
     }
 
     /** Seats a repeat of an entry that is already on its way, if it is. */
@@ -226,8 +226,9 @@ final class OwnLane {
 
     private void propose() {
         List<Waiting> members = new ArrayList<>();
-        move(ordinary, members, BatchHeader.MAX_ENTRIES - Math.min(bulk.size(), BULK_PER_BATCH));
-        move(bulk, members, BULK_PER_BATCH);
+        int mostInBulk = Math.min(BULK_PER_ROUND / self.cluster().size(), BatchHeader.MAX_ENTRIES / 2);
+        move(ordinary, members, BatchHeader.MAX_ENTRIES - Math.min(bulk.size(), mostInBulk));
+        move(bulk, members, mostInBulk);
         Entries entries = Entries.concat(members.stream().map(Waiting::entry).toList());
         MerkleTree tree = entries.tree();
         Batch.Place place = new Batch.Place(replica.auction(), self.shard(), id);
