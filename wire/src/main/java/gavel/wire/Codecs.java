@@ -16,37 +16,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /** Derives, once per type, the reader and writer of the encoding that {@link Wire} describes. */
 final class Codecs {
-    record Codec(Function<ByteBuffer, Object> reader, BiConsumer<Object, Output> writer) {
-        Object read(ByteBuffer in) {
-            return reader.apply(in);
-        }
-
-        void write(Object value, Output out) {
-            writer.accept(value, out);
-        }
-    }
-
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.publicLookup();
     private static final MethodType UNARY = MethodType.genericMethodType(1);
 
-    private static final Codec INT =
-            new Codec(ByteBuffer::getInt, (v, out) -> out.room(4).putInt((int) v));
-    private static final Codec LONG =
-            new Codec(ByteBuffer::getLong, (v, out) -> out.room(8).putLong((long) v));
+    private static final Codec INT = Codec.of(ByteBuffer::getInt, (v, out) -> out.putInt((int) v));
+    private static final Codec LONG = Codec.of(ByteBuffer::getLong, (v, out) -> out.putLong((long) v));
     private static final Codec BOOLEAN =
-            new Codec(in -> choice(in, 2) == 1, (v, out) -> out.room(1).put((byte) ((boolean) v ? 1 : 0)));
-    private static final Codec BYTES = new Codec(in -> take(in, count(in)), (v, out) -> {
-        byte[] bytes = (byte[]) v;
-        out.room(4 + bytes.length).putInt(bytes.length).put(bytes);
-    });
-    private static final Codec STRING = new Codec(
+            Codec.of(in -> choice(in, 2) == 1, (v, out) -> out.putByte((boolean) v ? 1 : 0));
+    private static final Codec BYTES = Codec.of(in -> take(in, count(in)), (v, out) -> putCounted((byte[]) v, out));
+    private static final Codec STRING = Codec.of(
             in -> utf8(take(in, count(in))),
-            (v, out) -> BYTES.write(((String) v).getBytes(StandardCharsets.UTF_8), out));
+            (v, out) -> putCounted(((String) v).getBytes(StandardCharsets.UTF_8), out));
     private static final Map<Class<?>, Codec> BASIC = Map.of(
             int.class, INT,
             Integer.class, INT,
@@ -91,14 +74,14 @@ final class Codecs {
         if (basic != null) {
             return basic;
         }
-        if (Fixed.class.isAssignableFrom(type)) {
+        // The commonest value is its four words, with no array between.
+        if (Fixed.class.isAssignableFrom(type) && type != Digest.class) {
             return fixed(type);
         }
         if (type.isEnum()) {
             Object[] constants = Objects.requireNonNull(type.getEnumConstants());
-            return new Codec(
-                    in -> constants[choice(in, constants.length)],
-                    (v, out) -> out.room(1).put((byte) ((Enum<?>) v).ordinal()));
+            return Codec.of(
+                    in -> constants[choice(in, constants.length)], (v, out) -> out.putByte(((Enum<?>) v).ordinal()));
         }
         if (type.isRecord()) {
             return record(type);
@@ -111,40 +94,32 @@ final class Codecs {
 
     private static Codec fixed(Class<?> type) throws ReflectiveOperationException {
         int size = type.getField("SIZE").getInt(null);
-        MethodHandle fromBytes =
-                LOOKUP.unreflect(type.getMethod("fromBytes", byte[].class)).asType(UNARY);
-        return new Codec(
-                in -> call(fromBytes, take(in, size)),
-                (v, out) -> out.room(size).put(((Fixed) v).bytes()));
+        MethodHandle fromBytes = LOOKUP.unreflect(type.getMethod("fromBytes", byte[].class));
+        Codec bytes = Codec.of(in -> take(in, size), (v, out) -> out.put(((Fixed) v).bytes()));
+        return new Codec(MethodHandles.filterReturnValue(bytes.reader(), fromBytes.asType(UNARY)), bytes.writer());
     }
 
     private static Codec record(Class<?> type) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
         int count = components.length;
-        Codec[] codecs = new Codec[count];
-        MethodHandle[] getters = new MethodHandle[count];
         Class<?>[] types = new Class<?>[count];
-        for (int i = 0; i < count; i++) {
-            codecs[i] = of(components[i].getGenericType());
-            getters[i] = LOOKUP.unreflect(components[i].getAccessor()).asType(UNARY);
+        MethodHandle[] readers = new MethodHandle[count];
+        MethodHandle writer = MethodHandles.empty(INT.writer().type());
+        for (int i = count - 1; i >= 0; i--) {
+            Codec codec = of(components[i].getGenericType());
+            MethodHandle getter = LOOKUP.unreflect(components[i].getAccessor()).asType(UNARY);
             types[i] = components[i].getType();
+            readers[i] = codec.reader();
+            writer = MethodHandles.foldArguments(writer, MethodHandles.filterArguments(codec.writer(), 0, getter));
         }
-        MethodHandle constructor = LOOKUP.unreflectConstructor(type.getConstructor(types))
-                .asSpreader(Object[].class, count)
-                .asType(UNARY);
-        return new Codec(
-                in -> {
-                    Object[] values = new Object[count];
-                    for (int i = 0; i < count; i++) {
-                        values[i] = codecs[i].read(in);
-                    }
-                    return call(constructor, values);
-                },
-                (v, out) -> {
-                    for (int i = 0; i < count; i++) {
-                        codecs[i].write(call(getters[i], v), out);
-                    }
-                });
+        MethodHandle constructor =
+                LOOKUP.unreflectConstructor(type.getConstructor(types)).asType(MethodType.genericMethodType(count));
+        // Filters run from left to right, and here all on the one buffer.
+        MethodHandle reader = MethodHandles.permuteArguments(
+                MethodHandles.filterArguments(constructor, 0, readers),
+                INT.reader().type(),
+                new int[count]);
+        return new Codec(reader, writer);
     }
 
     private static Codec sealed(Class<?> type) {
@@ -158,7 +133,7 @@ final class Codecs {
             }
             tags.put(member, tag);
         }
-        return new Codec(
+        return Codec.of(
                 in -> {
                     int tag = Byte.toUnsignedInt(in.get());
                     Codec codec = byTag.get(tag);
@@ -168,8 +143,7 @@ final class Codecs {
                     return codec.read(in);
                 },
                 (v, out) -> {
-                    out.room(1)
-                            .put(Objects.requireNonNull(tags.get(v.getClass())).byteValue());
+                    out.putByte(Objects.requireNonNull(tags.get(v.getClass())));
                     of(v.getClass()).write(v, out);
                 });
     }
@@ -186,7 +160,7 @@ final class Codecs {
     }
 
     private static Codec list(Codec element) {
-        return new Codec(
+        return Codec.of(
                 in -> {
                     List<Object> values = new ArrayList<>();
                     for (int left = count(in); left > 0; left--) {
@@ -196,15 +170,15 @@ final class Codecs {
                 },
                 (v, out) -> {
                     List<?> values = (List<?>) v;
-                    out.room(4).putInt(values.size());
+                    out.putInt(values.size());
                     values.forEach(value -> element.write(value, out));
                 });
     }
 
     private static Codec optional(Codec element) {
-        return new Codec(in -> choice(in, 2) == 1 ? Optional.of(element.read(in)) : Optional.empty(), (v, out) -> {
+        return Codec.of(in -> choice(in, 2) == 1 ? Optional.of(element.read(in)) : Optional.empty(), (v, out) -> {
             Optional<?> optional = (Optional<?>) v;
-            BOOLEAN.write(optional.isPresent(), out);
+            out.putByte(optional.isPresent() ? 1 : 0);
             optional.ifPresent(value -> element.write(value, out));
         });
     }
@@ -226,6 +200,11 @@ final class Codecs {
         return count;
     }
 
+    private static void putCounted(byte[] bytes, Output out) {
+        out.putInt(bytes.length);
+        out.put(bytes);
+    }
+
     private static byte[] take(ByteBuffer in, int size) {
         byte[] bytes = new byte[size];
         in.get(bytes);
@@ -240,18 +219,6 @@ final class Codecs {
                     .toString();
         } catch (CharacterCodingException e) {
             throw new MalformedException("text that is not UTF-8", e);
-        }
-    }
-
-    private static Object call(MethodHandle handle, Object argument) {
-        try {
-            return (Object) handle.invokeExact(argument);
-        } catch (IllegalArgumentException e) {
-            throw new MalformedException(String.valueOf(e.getMessage()), e);
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new AssertionError("records throw no checked exceptions", e);
         }
     }
 }

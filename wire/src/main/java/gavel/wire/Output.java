@@ -1,22 +1,72 @@
 package gavel.wire;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A buffer that grows. */
+/** A buffer that grows. It only notes where a large array belongs, so that one is copied once, at the end. */
 final class Output {
-    private ByteBuffer buffer = ByteBuffer.allocate(256);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int LARGE_BYTES = 1 << 10;
 
-    /** The buffer, with room for {@code bytes} more. */
-    ByteBuffer room(int bytes) {
-        if (buffer.remaining() < bytes) {
-            int capacity = Math.max(2 * buffer.capacity(), Math.addExact(buffer.position(), bytes) + 256);
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    private record Insert(int at, byte[] bytes, @Nullable Insert before) {}
+
+    private byte[] buffer = new byte[256];
+    private int size;
+    private @Nullable Insert lastInsert;
+    private int insertedBytes;
+
+    void putByte(int value) {
+        int at = claim(1);
+        buffer[at] = (byte) value;
+    }
+
+    void putInt(int value) {
+        int at = claim(Integer.BYTES);
+        INTS.set(buffer, at, value);
+    }
+
+    void putLong(long value) {
+        int at = claim(Long.BYTES);
+        LONGS.set(buffer, at, value);
+    }
+
+    /** The array must not change until {@link #toBytes}. */
+    void put(byte[] bytes) {
+        if (bytes.length < LARGE_BYTES) {
+            int at = claim(bytes.length);
+            System.arraycopy(bytes, 0, buffer, at, bytes.length);
+        } else {
+            lastInsert = new Insert(size, bytes, lastInsert);
+            insertedBytes = Math.addExact(insertedBytes, bytes.length);
         }
-        return buffer;
     }
 
     byte[] toBytes() {
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        byte[] all = new byte[Math.addExact(size, insertedBytes)];
+        int left = size;
+        int end = all.length;
+        for (Insert insert = lastInsert; insert != null; insert = insert.before()) {
+            end -= left - insert.at();
+            System.arraycopy(buffer, insert.at(), all, end, left - insert.at());
+            left = insert.at();
+            end -= insert.bytes().length;
+            System.arraycopy(insert.bytes(), 0, all, end, insert.bytes().length);
+        }
+        System.arraycopy(buffer, 0, all, 0, left);
+        return all;
+    }
+
+    /** Returns where that many more bytes go. It may replace the buffer. */
+    private int claim(int bytes) {
+        int at = size;
+        size = Math.addExact(at, bytes);
+        if (size > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + LARGE_BYTES));
+        }
+        return at;
     }
 }

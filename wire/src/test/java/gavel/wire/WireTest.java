@@ -3,10 +3,13 @@ package gavel.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,5 +75,23 @@ public class WireTest {
         Domain domain = new Domain("a");
         assertThat(domain.hash("bc", "d")).isNotEqualTo(domain.hash("b", "cd"));
         assertThat(domain.hashRaw(new byte[] {'b'}, 0, 1)).isNotEqualTo(new Domain("ab").hashRaw(new byte[0], 0, 0));
+    }
+
+    public record Parts(List<byte[]> arrays, int last) {}
+
+    @Test
+    void largeAndSmallArraysKeepTheirOrder() {
+        Random random = new Random(1);
+        List<byte[]> arrays = new ArrayList<>();
+        ByteBuffer expected = ByteBuffer.allocate(1 << 20).putInt(8);
+        for (int size : new int[] {5_000, 1_024, 0, 1_023, 1_023, 70_000, 3, 2_000}) {
+            byte[] array = new byte[size];
+            random.nextBytes(array);
+            arrays.add(array);
+            expected.putInt(size).put(array);
+        }
+        expected.putInt(7);
+
+        assertThat(Wire.encode(new Parts(arrays, 7))).isEqualTo(Arrays.copyOf(expected.array(), expected.position()));
     }
 }

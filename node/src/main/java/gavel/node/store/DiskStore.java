@@ -22,6 +22,9 @@ public final class DiskStore implements Store, AutoCloseable {
     /** So that a vote does not wait for large writes that were queued after it. */
     private static final long MAX_GROUP_BYTES = 4 << 20;
 
+    /** After a commit, writes wait this long for a sync to go with, which saves waking the thread for each. */
+    private static final long LINGER_MS = 40;
+
     private static final int OVERHEAD_BYTES = 64;
 
     private record Step(@Nullable Change change, @Nullable Runnable action, long bytes) {}
@@ -33,6 +36,8 @@ public final class DiskStore implements Store, AutoCloseable {
     private final Queue<Step> steps = new ArrayDeque<>();
     private final Thread writer;
     private long queuedBytes;
+    private int syncsQueued;
+    private boolean lingering;
     private boolean stopped;
 
     /** Takes over the database. {@code onSyncNs} is told how long each synced commit took. */
@@ -100,24 +105,37 @@ public final class DiskStore implements Store, AutoCloseable {
 
     private synchronized void queue(Step step) {
         while (queuedBytes > MAX_QUEUED_BYTES && !stopped) {
-            await();
+            await(0);
         }
         if (!stopped) {
             steps.add(step);
             queuedBytes += step.bytes();
-            notifyAll();
+            syncsQueued += step.action() == null ? 0 : 1;
+            if (!lingering || isPressing()) {
+                notifyAll();
+            }
         }
     }
 
+    private boolean isPressing() {
+        return syncsQueued > 0 || queuedBytes >= MAX_GROUP_BYTES || stopped;
+    }
+
     private synchronized List<Step> nextGroup() {
+        lingering = true;
+        if (!isPressing()) {
+            await(LINGER_MS);
+        }
+        lingering = false;
         while (steps.isEmpty() && !stopped) {
-            await();
+            await(0);
         }
         List<Step> group = new ArrayList<>();
         long bytes = 0;
         while (!stopped && !steps.isEmpty() && bytes < MAX_GROUP_BYTES) {
             group.add(steps.remove());
             bytes += group.getLast().bytes();
+            syncsQueued -= group.getLast().action() == null ? 0 : 1;
         }
         queuedBytes -= bytes;
         notifyAll();
@@ -170,10 +188,11 @@ public final class DiskStore implements Store, AutoCloseable {
         notifyAll();
     }
 
-    @SuppressWarnings("WaitNotInLoop") // Each caller loops.
-    private synchronized void await() {
+    /** Waits to be notified, for at most that long unless it is 0. */
+    @SuppressWarnings("WaitNotInLoop") // Each caller loops, or may wake early.
+    private synchronized void await(long mostMs) {
         try {
-            wait();
+            wait(mostMs);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("interrupted while waiting for the store", e);
