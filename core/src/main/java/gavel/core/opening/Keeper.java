@@ -27,7 +27,7 @@ import java.util.function.IntFunction;
 
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class Keeper {
-    private static final int MAX_WANTED = 256;
+    private static final int MAX_WANTED = 64;
 
     private sealed interface Verdict {
         record Forged() implements Verdict {}
@@ -53,9 +53,19 @@ final class Keeper {
         stored(self, auction, chunk).ifPresent(whole -> self.send(to, whole));
     }
 
-    /** Takes up what an earlier boot stored. It is verified again, like anyone's. */
-    void load(ChunkState state) {
-        stored(self, parts.auction(), state.id).ifPresent(whole -> inbox.put(self.validator(), whole));
+    /**
+     * Takes up what an earlier boot stored, which is verified again like anyone's. Failing that, it asks a peer for a
+     * chunk that the others have had time to combine.
+     */
+    void load(ChunkState state, long longAgoNs) {
+        Optional<Whole> stored = stored(self, parts.auction(), state.id);
+        stored.ifPresent(whole -> inbox.put(self.validator(), whole));
+        if (stored.isPresent() || state.source.isOlderThan(longAgoNs)) {
+            state.attendedNs = parts.nowNs();
+            if (stored.isEmpty()) {
+                want(state, self.liveness().nextOther());
+            }
+        }
     }
 
     private static Optional<Whole> stored(Self self, Digest auction, ChunkId chunk) {

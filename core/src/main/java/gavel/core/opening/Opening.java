@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Opening {
     private static final Duration TICK = Duration.ofMillis(50);
+    /** A chunk that is found so long after its last bid most likely has a combination elsewhere. */
+    private static final Duration COMBINED_AFTER = Duration.ofSeconds(2);
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
     private record Conditions(int blinds, Form form, boolean active, boolean hurried, boolean mayRelease) {}
@@ -128,7 +130,8 @@ public final class Opening {
         }
         parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
-        found.forEach(keeper::load);
+        long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();
+        found.forEach(state -> keeper.load(state, longAgoNs));
         found.forEach(this::review);
         Conditions now = new Conditions(
                 parts.blinds().logged(),

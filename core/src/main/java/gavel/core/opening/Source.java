@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Source {
     private final int size;
+    private final long stampNs;
     private final IntFunction<Ciphertext> sealed;
     private final Supplier<Chunk> check;
     private @Nullable Chunk checked;
 
-    private Source(int size, IntFunction<Ciphertext> sealed, Supplier<Chunk> check) {
+    private Source(int size, long stampNs, IntFunction<Ciphertext> sealed, Supplier<Chunk> check) {
         this.size = size;
+        this.stampNs = stampNs;
         this.sealed = sealed;
         this.check = check;
     }
@@ -34,6 +36,7 @@ final class Source {
     static Source ofReserves(Cluster cluster, Digest auction, ChunkId id, List<Ciphertext> reserves) {
         return new Source(
                 Math.min(id.end(), reserves.size()) - id.start(),
+                Long.MAX_VALUE,
                 position -> reserves.get(id.start() + position),
                 () -> Chunk.ofReserves(cluster, auction, id, reserves));
     }
@@ -44,12 +47,18 @@ final class Source {
         List<CheckedBatch> batches = List.copyOf(firm.subList(holding(firm, id.start()), holding(firm, end - 1) + 1));
         return new Source(
                 end - id.start(),
+                batches.getLast().batch().stampNs(),
                 position -> ciphertext(batches, id.start() + position),
                 () -> Chunk.ofBids(cluster, auction, id, batches));
     }
 
     int size() {
         return size;
+    }
+
+    /** Whether it was whole before this time. The reserves never count as that. */
+    boolean isOlderThan(long wallNs) {
+        return stampNs < wallNs;
     }
 
     /** For jobs alone: the first call is costly. */
