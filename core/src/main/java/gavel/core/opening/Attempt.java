@@ -51,7 +51,7 @@ final class Attempt {
     private final Map<Integer, Confirm> confirmations = new HashMap<>();
     private @Nullable Proposal proposal;
     private Canvass canvass;
-    /** Each proposal waits longer than the last, so liars who take turns at stalling cannot outrun the honest for ever. */
+    /** Each proposal waits longer, since replacing a member repeats a round, and liars could take turns at stalling. */
     private int proposals;
 
     private boolean proved;
@@ -110,7 +110,7 @@ final class Attempt {
                 parts,
                 order,
                 self.cluster().quorum(),
-                Math.max(1, proposals),
+                1 + proposals,
                 new Canvass.Question(validator -> parts.blinds().admit(validator, form), this::ask, this::hasAnswered));
     }
 

@@ -100,9 +100,8 @@ final class Canvass {
     /** A validator is slow only by comparison: it gets at least as long again as half of the answers took. */
     private void noteOverdue(List<Integer> awaited, long nowNs) {
         boolean compared = usualNs != NEVER;
-        long graceNs = compared
-                ? Math.max(usualNs, parts.turns().retryNs() / 4)
-                : parts.turns().patienceNs();
+        long patienceNs = parts.turns().patienceNs();
+        long graceNs = compared ? Math.max(usualNs, patienceNs / 4) : patienceNs;
         long allowedNs =
                 (compared ? usualNs : 0) + graceNs * leniency * (parts.jobs().busy() ? BUSY_GRACE : 1);
         for (int validator : awaited) {

@@ -108,6 +108,10 @@ final class Chunks {
         return foundAll && unheld.isEmpty();
     }
 
+    boolean halfOpen() {
+        return foundAll && 2 * amounts.size() >= found.size();
+    }
+
     /** Every amount, once the cut is known and all of it is open. */
     Optional<Opened> opened() {
         return foundAll && amounts.size() == found.size() ? Optional.of(Opened.of(amounts)) : Optional.empty();

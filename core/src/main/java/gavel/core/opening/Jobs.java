@@ -22,7 +22,6 @@ final class Jobs {
         JUDGE,
         ACCEPT,
         BLINDS,
-        /** Goes ahead of every other line: the whole shard is waiting for it, and no peer can ask for it. */
         UNBLIND,
         WITNESS,
         /** Verifying witnesses' signatures. */
@@ -49,7 +48,6 @@ final class Jobs {
 
     private final Host host;
     private final Durations durations;
-    private final Line urgent;
     private final Supplier<Host.Priority> priority;
     private final SequencedMap<Line, SequencedMap<Record, Plan>> waiting = new LinkedHashMap<>();
     /** With the time at which each began, the oldest first. */
@@ -57,10 +55,9 @@ final class Jobs {
 
     private boolean stopped;
 
-    Jobs(Host host, int self, Supplier<Host.Priority> priority) {
+    Jobs(Host host, Supplier<Host.Priority> priority) {
         this.host = host;
         this.durations = new Durations(host);
-        this.urgent = new Line(Step.UNBLIND, self);
         this.priority = priority;
     }
 
@@ -87,8 +84,10 @@ final class Jobs {
     }
 
     private boolean isFull() {
-        // Twice the workers, so that none stands idle while the core thread hands out the next job.
-        return running.size() >= 2 * host.workers();
+        // Twice the threads, so that none stands idle while the core thread hands out the next job. Background work has
+        // half as many, and a longer queue there would only delay each answer.
+        int threads = priority.get() == Host.Priority.BACKGROUND ? Math.ceilDiv(host.workers(), 2) : host.workers();
+        return running.size() >= 2 * threads;
     }
 
     /** How long a job on a chunk has lately taken, which on a starved machine is far more than its arithmetic. */
@@ -106,8 +105,7 @@ final class Jobs {
 
     private void startMore() {
         while (!isFull() && !waiting.isEmpty()) {
-            Line line =
-                    waiting.containsKey(urgent) ? urgent : waiting.firstEntry().getKey();
+            Line line = waiting.firstEntry().getKey();
             SequencedMap<Record, Plan> plans = Objects.requireNonNull(waiting.remove(line));
             Map.Entry<Record, Plan> next = plans.pollFirstEntry();
             if (!plans.isEmpty()) {

@@ -76,7 +76,7 @@ public final class Opening {
             Tables.putReserves(self.store(), auction.id(), auction.reserves());
         }
 
-        Jobs jobs = new Jobs(self.host(), self.validator(), this::priority);
+        Jobs jobs = new Jobs(self.host(), this::priority);
         Turns turns = new Turns(self, auction, jobs);
         Chunks chunks = new Chunks(self, auction, lanes, turns);
         Blinds blinds = new Blinds(self, auction);

@@ -32,7 +32,9 @@ final class Unblinder {
     /** On a starved machine a turn is as long as so many checks of keys, which is about one computation of them. */
     private static final int JOBS_IN_A_TURN = 4;
     /** A liar could send its keys one at a time, so arrivals put off the first turn only for so long. */
-    private static final int MAX_TURNS_PUT_OFF = 5;
+    private static final long MAX_PUT_OFF_NS = Duration.ofSeconds(5).toNanos();
+
+    private static final long NOT_YET = Long.MAX_VALUE / 2;
 
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
@@ -44,6 +46,9 @@ final class Unblinder {
     private final Witnesses witnesses;
     private final Consumer<ChunkState> onProgress;
     private long arrivedNs = Long.MIN_VALUE;
+
+    /** When half of the chunks were open here. */
+    private long halfNs = NOT_YET;
 
     Unblinder(Parts parts, Witnesses witnesses, Consumer<ChunkState> onProgress) {
         this.parts = parts;
@@ -93,11 +98,11 @@ final class Unblinder {
         }
     }
 
+    /** Turns begin when nothing more arrives, or when the second half has had as long as the first. */
     private long dueNs(ChunkState state, int place, long turnNs) {
         long readyNs = parts.turns().readyNs(state);
-        return place == 0
-                ? readyNs
-                : Math.clamp(arrivedNs, readyNs, readyNs + MAX_TURNS_PUT_OFF * turnNs) + place * turnNs;
+        long latestNs = readyNs + 2 * Math.clamp(Math.max(halfNs, readyNs) - readyNs, 0, MAX_PUT_OFF_NS / 2);
+        return place == 0 ? readyNs : Math.clamp(arrivedNs, readyNs, latestNs) + place * turnNs;
     }
 
     private void queue(ChunkState state, int place) {
@@ -194,6 +199,9 @@ final class Unblinder {
     private void finish(ChunkState state, Optional<long[]> amounts) {
         state.accepting = false;
         amounts.ifPresent(cents -> parts.chunks().open(state, cents));
+        if (parts.chunks().halfOpen()) {
+            halfNs = Math.min(halfNs, parts.nowNs());
+        }
         onProgress.accept(state);
     }
 

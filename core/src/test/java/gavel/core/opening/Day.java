@@ -38,6 +38,7 @@ final class Day {
     static final LaneId FLAWED = new LaneId(2, 1);
 
     private final Random random = new Random(7);
+    private final Duration stamp;
     private final List<Done> ceremony;
     private final Map<LaneId, long[]> amounts = new TreeMap<>();
     private final Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
@@ -52,6 +53,11 @@ final class Day {
     final Map<LaneId, List<CheckedBatch>> lanes = new TreeMap<>();
 
     Day(int quorum, int size, int busyBids) {
+        this(quorum, size, busyBids, CLOSE.minusMillis(1));
+    }
+
+    Day(int quorum, int size, int busyBids, Duration stamp) {
+        this.stamp = stamp;
         identities =
                 Stream.generate(() -> SigningKey.generate(random)).limit(size).toList();
         ceremony = Ceremony.runInMemory(Digest.ZERO, quorum, identities, random);
@@ -115,7 +121,7 @@ final class Day {
             Entries part = entries.slice(first, Math.min(first + 7, entries.count()));
             var header = new BatchHeader(
                     id, 0, lane, batches.size() + 1, first, part.count(), Digest.ZERO, BatchHeader.Link.NONE);
-            batches.add(new StampedBatch(header, 1, part));
+            batches.add(new StampedBatch(header, stamp.toNanos(), part));
         }
         lanes.put(lane, CheckedBatch.check(batches));
         amounts.put(lane, cents);

@@ -338,6 +338,22 @@ class OpeningTest {
     }
 
     @Test
+    void aValidatorThatMissedTheBiddingSharesNoChunkThatWasCombinedWithoutIt() {
+        Openings run = new Openings(new Day(5, 7, 75, Duration.ZERO), 1);
+        run.agenda.runFor(ofMillis(100));
+        run.crash(2);
+        run.runToClose();
+        run.crash(6, 7);
+        run.logCut();
+        run.traffic.clear();
+        run.member(2).start();
+        run.assertOpensWithin(ofSeconds(2));
+        assertThat(run.sent(Shared.class).stream().map(sent -> ((Shared) sent.message()).chunk()))
+                .isNotEmpty()
+                .doesNotContain(new ChunkId(Optional.of(Day.BUSY), 0), new ChunkId(Optional.of(Day.BUSY), 1));
+    }
+
+    @Test
     void aRestartedValidatorFinishesFromItsOwnStore() {
         all.close();
         all.assertOpensWithin(ofSeconds(1));
