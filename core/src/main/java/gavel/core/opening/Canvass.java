@@ -46,7 +46,7 @@ final class Canvass {
         this.leniency = leniency;
         this.question = question;
         this.beganNs = parts.nowNs();
-        this.retryNs = beganNs + 2 * parts.turns().retryNs();
+        this.retryNs = beganNs + 2 * parts.turns().patienceNs();
     }
 
     /** The first so many in its order that have answered, once there are enough. */

@@ -33,6 +33,14 @@ final class Laggards {
         untilNs[validator] = nowNs + penaltyNs[validator];
     }
 
+    /** This validator is about to do a chunk's work, so the one whose turn it was has left it undone. */
+    void takeOver(ChunkState state, long able) {
+        state.order.stream()
+                .filter(validator -> (state.ahead & able & 1L << validator) != 0)
+                .findFirst()
+                .ifPresent(this::add);
+    }
+
     /** This validator, then the others in the order given, but with the laggards last. */
     List<Integer> prefer(List<Integer> order) {
         long nowNs = self.host().monotonicNs();

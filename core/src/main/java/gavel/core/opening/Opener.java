@@ -51,6 +51,7 @@ final class Opener {
         due.sort(Comparator.comparingInt(state -> Turns.place(state, able)));
         for (ChunkState state : due) {
             if (attempts.size() < (Turns.place(state, able) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
+                parts.laggards().takeOver(state, able);
                 Attempt attempt = new Attempt(parts, state, review);
                 attempts.put(state.id, attempt);
                 attempt.step();

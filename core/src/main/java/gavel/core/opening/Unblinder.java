@@ -80,6 +80,7 @@ final class Unblinder {
                 .sorted(Comparator.comparingInt(state -> Turns.place(state, able)))
                 .toList();
         for (int i = 0; i < due.size() && !parts.jobs().busy(); i++) {
+            parts.laggards().takeOver(due.get(i), able);
             queue(due.get(i), Turns.place(due.get(i), able));
         }
     }
