@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * ristretto elements it is also ristretto's.
  */
 final class FoldedEquations implements Equations {
-    /** Folding fewer than this costs more than evaluating them. */
+    /** Folding fewer lone equations than this costs more than evaluating them. */
     private static final int LEAST_FOLD = 3;
 
     /** The same where every multiple comes from a table. */
@@ -128,7 +128,7 @@ final class FoldedEquations implements Equations {
     private int leastFold() {
         boolean tabled =
                 shapes.stream().flatMap(List::stream).allMatch(term -> term instanceof Plain || term instanceof Tabled);
-        return tabled ? LEAST_TABLED_FOLD : LEAST_FOLD;
+        return shapes.size() > 1 ? 1 : tabled ? LEAST_TABLED_FOLD : LEAST_FOLD;
     }
 
     private List<Scalar> sized(List<Scalar> coefficients) {

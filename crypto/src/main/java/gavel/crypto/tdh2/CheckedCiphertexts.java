@@ -3,6 +3,7 @@ package gavel.crypto.tdh2;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -15,10 +16,14 @@ public final class CheckedCiphertexts {
     private final BitSet valid;
     private final Elements u;
 
-    CheckedCiphertexts(ThresholdKey key, BitSet valid, Elements u) {
+    /** Weak, because a decoded point takes six times the memory. The share usually follows before any collection. */
+    private volatile WeakReference<Points> decoded;
+
+    CheckedCiphertexts(ThresholdKey key, BitSet valid, Elements u, Points points) {
         this.key = key;
         this.valid = valid;
         this.u = u;
+        decoded = new WeakReference<>(points);
     }
 
     public ThresholdKey key() {
@@ -49,8 +54,12 @@ public final class CheckedCiphertexts {
         return u;
     }
 
-    /** Decoded afresh, because a decoded point takes six times the memory and decoding is cheap. */
     Points points() {
-        return Group.standard().decode(u.packed());
+        Points points = decoded.get();
+        if (points == null) {
+            points = Group.standard().decode(u.packed());
+            decoded = new WeakReference<>(points);
+        }
+        return points;
     }
 }

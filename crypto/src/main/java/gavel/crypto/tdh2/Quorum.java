@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  *
  * <p>With m running over the validators left out, the coefficient of j is (-1)^(j-1) C(n, j) times the product of all
  * m - j, over the product of all m. The denominator is common. In lowest terms, for 14 of 21, a numerator has
- * about 22 bits, and for consecutive validators the denominator is 1.
+ * about 19 bits, and for consecutive validators the denominator is 1.
  */
 public final class Quorum {
     private final List<Scalar> numerators;

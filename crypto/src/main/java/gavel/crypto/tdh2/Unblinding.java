@@ -25,9 +25,9 @@ public final class Unblinding {
                 .concat(List.of(points(u).weightedSum(weights), points(blinded).weightedSum(weights))));
     }
 
-    /** Computes the keys, at the cost of one multiplication each. */
+    /** Computes the keys from a released blind, at the cost of one multiplication each. */
     public static Elements keys(Elements u, Elements blinded, Scalar blind) {
-        return Elements.of(points(blinded).subtract(points(u).multiply(blind)));
+        return Elements.of(points(blinded).subtract(points(u).multiplyPublic(blind)));
     }
 
     /** Whether {@link #keys} would give these. */
