@@ -116,7 +116,8 @@ Three changes that touch tests were also read, to see whether they had lost stri
 - **`MarketTest` (01c3fa6, 0daf1b9) is a little weaker.** It expects the same values, and its polling only reads. But it
   waits up to 60 s where the promise says a few, and passes over any wrong value on the way, not only the stale one. Its
   check of funds under a waiting payout now passes on the trader's own receipts alone, so it no longer shows that the
-  client uses the validators' `held`. It still checks `held` itself.
+  client uses the validators' `held`. It still checks `held` itself. Both are since mended: it passes over only the stale
+  value, for 5 s, and repeats the check of funds with the trader's store emptied.
 - **Stalled tips (123618f) are sound.** A slot counts once, a tip gives no receipt, and the cut and the ledger do not read
   this view. The test would fail without the sweep, or if a deposit counted twice. It does not cover a withdrawal in a
   stalled tip, which frees its deposit in the view although the cut could still leave it out. That was a

@@ -21,7 +21,7 @@ const PATIENCE_MS = 90_000;
 
 export class Market {
   readonly dir = mkdtempSync(join(tmpdir(), "gavel-web-"));
-  /** Script errors, breaches of the content policy, and requests to another host, from every page. */
+  /** Script errors, breaches of the content policy, and requests to another host, from every page, and the desks' exceptions. */
   readonly faults: string[] = [];
   private readonly env = {
     ...process.env,
@@ -82,9 +82,10 @@ export class Market {
     const desk = spawn(GAVEL, ["desk", "--account", account], {
       cwd: this.dir,
       env: this.env,
-      stdio: ["ignore", "pipe", 2],
+      stdio: ["ignore", "pipe", "pipe"],
     });
     this.desks.push(desk);
+    desk.stderr.on("data", (text) => /Exception/.test(text) && this.faults.push(String(text)));
     assert.ok(desk.stdout);
     for await (const line of createInterface(desk.stdout)) {
       return line.slice(line.indexOf("http://"));

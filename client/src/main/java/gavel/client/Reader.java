@@ -15,6 +15,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
@@ -43,6 +44,8 @@ import java.util.stream.IntStream;
  * rest is the word of 2q - n validators. A future fails with a {@link ClusterException}.
  */
 public final class Reader {
+    private static final int SUCCESSOR_PATIENCE_S = 2;
+
     private static final int ROW_STREAMS = 16;
 
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
@@ -72,6 +75,19 @@ public final class Reader {
                                 reply -> reply.as(Status.class).clockNs() - Times.nowNs())
                         .agreed(_ -> true),
                 aheadNs -> Times.nowNs() + aheadNs.stream().sorted().toList().get(aheadNs.size() / 2));
+    }
+
+    /** The cluster that this one has handed over to, proved. Empty is one validator's word, or its silence. */
+    public CompletableFuture<Optional<Digest>> successor() {
+        return Futures.then(
+                        inquire(0, Call.get(Urls.STATUS), reply -> reply.as(Status.class))
+                                .proven(),
+                        status -> client.call(status.validator(), 0, Call.get(Urls.checkpoint(status.logHeight()))))
+                .thenApply(reply -> Optional.of(reply.as(CertifiedCheckpoint.class))
+                        .filter(last -> last.verify(cluster))
+                        .flatMap(last -> last.checkpoint().successor()))
+                .orTimeout(SUCCESSOR_PATIENCE_S, TimeUnit.SECONDS)
+                .exceptionally(_ -> Optional.empty());
     }
 
     /** Every auction, oldest first. */

@@ -6,6 +6,7 @@ import gavel.cli.Exit;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
+import gavel.client.Futures;
 import gavel.client.sheet.Report;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Trader;
@@ -19,6 +20,7 @@ import gavel.protocol.tally.Offer;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,12 +94,17 @@ public final class AccountCommand {
 
     @Command(name = "show", description = "Show the account's funds.", footer = "  gavel account show --account hydro")
     static final class Show extends TraderAction {
-        record Funds(Balance balance, Money free) {}
+        record Funds(Balance balance, Money free, Optional<Digest> handedOverTo) {}
 
         @Override
         protected Exit run(Client client, Trader trader) {
+            var successor = client.reader().successor();
             Balance balance = trader.account().balance();
-            print(new Funds(balance, balance.free()), out -> {
+            Funds funds = new Funds(balance, balance.free(), Futures.await(successor));
+            print(funds, out -> {
+                funds.handedOverTo()
+                        .ifPresent(heir -> out.println("This cluster has handed over to cluster " + heir
+                                + ", so these figures are old. Ask the exchange for the new cluster file."));
                 out.println(balance.account() + (balance.suspended() ? " (suspended from later auctions)" : ""));
                 String line = "  %-18s %18s%n";
                 out.printf(line, "free", balance.free());

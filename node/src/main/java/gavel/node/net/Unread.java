@@ -27,9 +27,10 @@ public final class Unread {
 
     private static void end(RoutingContext http, Buffer body, int ownBytes) {
         Quota bytes = http.vertx().getOrCreateContext().get(Unread.class);
-        bytes.hold(
-                http.request().connection(),
-                OVERHEAD_BYTES + ownBytes,
-                http.response().end(body));
+        var taken = http.response().end(body);
+        // The desk serves its page on the loopback alone, and has no budget.
+        if (bytes != null) {
+            bytes.hold(http.request().connection(), OVERHEAD_BYTES + ownBytes, taken);
+        }
     }
 }
