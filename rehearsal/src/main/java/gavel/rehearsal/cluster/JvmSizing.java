@@ -7,6 +7,8 @@ public final class JvmSizing {
     /** For a ceremony or a handful of bids. With these, 21 validators fit in about 3 GB. */
     public static final List<String> SMALLEST = List.of(
             "-Xmx64m",
+            "-XX:MaxNewSize=21m",
+            "-XX:-UseTransparentHugePages",
             "-XX:ActiveProcessorCount=2",
             "-XX:-UseG1GC",
             "-XX:+UseSerialGC",

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 public final class Observer implements AutoCloseable {
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(5);
     private static final Duration ORDER_WITHIN = Duration.ofMinutes(2);
-    private static final Duration WARM_WITHIN = Duration.ofSeconds(75);
+    private static final Duration WARM_WITHIN = Duration.ofSeconds(90);
     private static final Duration WARM_POLL = Duration.ofMillis(500);
     private static final int ACCOUNTS_PER_ORDER = 10_000;
 
