@@ -142,7 +142,8 @@ public final class Lanes {
     }
 
     public void onVouch(int sender, LaneMessage.Vouch vouch) {
-        if (allowances.spend(sender, vouch.heights().size())) {
+        if (vouch.heights().size() <= Cut.MAX_LANES
+                && allowances.spend(sender, vouch.heights().size())) {
             vouchers.onVouch(sender, vouch);
         }
     }

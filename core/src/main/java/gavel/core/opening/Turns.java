@@ -3,6 +3,7 @@ package gavel.core.opening;
 import gavel.core.Self;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Domain;
 import java.time.Duration;
@@ -78,6 +79,11 @@ final class Turns {
     /** Whether someone is waiting for the result, as opposed to working ahead of the close. */
     boolean hurried() {
         return auction.cut(self.shard()).isPresent();
+    }
+
+    /** Whether a quorum of every shard has long had all the amounts. */
+    boolean settled() {
+        return auction.stage() == Stage.SETTLED;
     }
 
     /** How long to wait for an answer before asking again, which costs next to nothing. */

@@ -125,7 +125,9 @@ final class Unblinder {
                     return unblinded(state, bodies, keys);
                 },
                 done -> {
-                    if (place <= LAST_PLACE_TO_SEND && self.active()) {
+                    if (place <= LAST_PLACE_TO_SEND
+                            && self.active()
+                            && !parts.turns().settled()) {
                         witnesses.call(state, done.keys(), done.amounts(), done.endorsement());
                     }
                     finish(state, Optional.of(done.amounts()));
