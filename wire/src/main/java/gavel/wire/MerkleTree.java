@@ -27,14 +27,16 @@ public final class MerkleTree {
         /** The root that this path gives {@code leaf}, or nothing if the path has the wrong length. */
         public Optional<Digest> root(Digest leaf) {
             Digest node = leaf;
+            byte[] pair = new byte[2 * SIZE];
             int used = 0;
             for (int at = index, last = count - 1; last > 0; at /= 2, last /= 2) {
                 if ((at ^ 1) <= last) {
                     if (used == siblings.size()) {
                         return Optional.empty();
                     }
-                    Digest sibling = siblings.get(used++);
-                    node = at % 2 == 0 ? NODE.hash(node, sibling) : NODE.hash(sibling, node);
+                    node.write(pair, at % 2 * SIZE);
+                    siblings.get(used++).write(pair, (1 - at % 2) * SIZE);
+                    node = NODE.hashRaw(pair, 0, pair.length);
                 }
             }
             return used == siblings.size() ? Optional.of(ROOT.hash(count, node)) : Optional.empty();

@@ -26,12 +26,16 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The bidders of one slice of a day's accounts, and the reader that finds out how their day ended. */
 public final class LoadHost implements AutoCloseable {
     /** Handshakes at a time. More would only queue at the validators and time out. */
     private static final int HANDSHAKES = 128;
+
+    /** A second's worth, which keeps an event loop a third busy. Idler loops cost more, as they wake for each bid. */
+    private static final int REQUESTS_PER_LOOP = 3_000;
 
     private static final long COLLECT_BEFORE_OPENING_MS = 1_500;
     /** Reading the revealed set is heavy, so it waits until other load hosts have had time to see the results. */
@@ -52,11 +56,9 @@ public final class LoadHost implements AutoCloseable {
         this.count = count;
         share = Slicer.share(workload, cluster, index, count);
         int cores = Runtime.getRuntime().availableProcessors();
-        // More event loops than the load needs only wake more often, for one bid each.
-        int bids = share.slice().bids().size();
         int threads = ownConnections
-                ? Math.min(cores, 1 + Math.ceilDiv(bids, 60_000))
-                : Math.clamp(bids / 100_000, 1, Math.max(1, cores / 4));
+                ? Math.clamp(Math.ceilDiv(busiestSecond(share.slice()), REQUESTS_PER_LOOP), 1, cores)
+                : Math.clamp(share.slice().bids().size() / 100_000, 1, Math.max(1, cores / 4));
         network = new Network(cluster, threads);
         List<Client> shared = IntStream.range(0, ownConnections ? 0 : threads)
                 .mapToObj(_ -> network.client(cluster.size()))
@@ -119,6 +121,16 @@ public final class LoadHost implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+    }
+
+    /** How many bids fall due in it. */
+    private static long busiestSecond(Slice slice) {
+        return slice.bids().stream()
+                .collect(Collectors.groupingBy(bid -> Math.floorDiv(bid.atMs(), 1000), Collectors.counting()))
+                .values()
+                .stream()
+                .max(Long::compare)
+                .orElse(0L);
     }
 
     /** Every validator is watched by some load host, and no load host watches more than it must. */
