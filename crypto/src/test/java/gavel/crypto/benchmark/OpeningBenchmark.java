@@ -102,6 +102,7 @@ public class OpeningBenchmark {
         return Tdh2.check(key, labels, sealed);
     }
 
+    /** As straight after the check, which leaves the points decoded until the next collection. */
     @Benchmark
     public Elements share() {
         return blinded.getFirst().shares(checked);

@@ -54,6 +54,12 @@ class FieldTest {
         multiplyExtremes(kind.fields().forCount(16));
     }
 
+    @ParameterizedTest
+    @CsvSource({"LONGS,1", "LONGS,-2", "VECTORS,1", "VECTORS,-2"})
+    void addsAndSubtractsProducts(FieldKind kind, int k) {
+        addProducts(kind.fields().forCount(16), k);
+    }
+
     @Test
     void multipliesExtremeLongLimbs() {
         LongField field = LongField.INSTANCE;
@@ -126,6 +132,43 @@ class FieldTest {
                     assertProducts(field, product, a, a);
                 }
             }
+        }
+    }
+
+    private <E> void addProducts(Field<E> field, int k) {
+        double[][] a = extremeLanes(field, 3);
+        double[][] b = extremeLanes(field, 4);
+        double[][] c = extremeLanes(field, 4);
+        E sum = field.register();
+        E difference = field.register();
+        E sumAlone = field.register();
+        field.plusMinusProduct(sum, difference, register(field, c), k, register(field, a), register(field, b));
+        field.plusMinusProduct(sumAlone, null, register(field, c), k, register(field, a), register(field, b));
+        assertSums(field, sum, c, k, a, b);
+        assertSums(field, sumAlone, c, k, a, b);
+        assertSums(field, difference, c, -k, a, b);
+        field.plusMinusSquare(sum, difference, register(field, c), k, register(field, a));
+        field.plusMinusSquare(sumAlone, null, register(field, c), k, register(field, a));
+        assertSums(field, sum, c, k, a, a);
+        assertSums(field, sumAlone, c, k, a, a);
+        assertSums(field, difference, c, -k, a, a);
+    }
+
+    private double[][] extremeLanes(Field<?> field, int size) {
+        return random.ints(field.lanes(), 0, 64)
+                .mapToObj(signs -> extreme(size, signs))
+                .toArray(double[][]::new);
+    }
+
+    private static <E> void assertSums(Field<E> field, E sums, double[][] c, int k, double[][] a, double[][] b) {
+        double[] limbs = new double[Limbs.COUNT];
+        for (int lane = 0; lane < field.lanes(); lane++) {
+            field.store(sums, lane, limbs, 0);
+            BigInteger product = value(a[lane]).multiply(value(b[lane]));
+            assertThat(value(limbs))
+                    .isEqualTo(value(c[lane])
+                            .add(product.multiply(BigInteger.valueOf(k)))
+                            .mod(P));
         }
     }
 

@@ -18,7 +18,7 @@ class ScalarTest {
     void arithmeticAgreesWithBigInteger() {
         List<BigInteger> values = new ArrayList<>();
         Random random = new Random(1);
-        for (int bit : new int[] {0, 1, 52, 64, 104, 128, 156, 208, 251, 252}) {
+        for (int bit : new int[] {0, 1, 52, 64, 104, 127, 128, 156, 192, 208, 251, 252}) {
             BigInteger power = BigInteger.ONE.shiftLeft(bit);
             values.addAll(List.of(power, power.subtract(BigInteger.ONE), L.subtract(power)));
             random.ints(5).forEach(_ -> values.add(new BigInteger(300, random).mod(L)));
@@ -33,6 +33,35 @@ class ScalarTest {
                         .isEqualTo(scalar(a.multiply(b).mod(L)));
             }
             assertThat(scalar(a).invert()).isEqualTo(scalar(a.modPow(L.subtract(BigInteger.TWO), L)));
+            assertThat(scalar(a).half().add(scalar(a).half())).isEqualTo(scalar(a));
+            List<Scalar> halves = scalar(a).halves();
+            assertThat(halves.get(1)
+                            .multiply(scalar(BigInteger.ONE.shiftLeft(128)))
+                            .add(halves.get(0)))
+                    .isEqualTo(scalar(a));
+            assertThat(new Digits(halves).bits()).isLessThanOrEqualTo(128);
+        }
+    }
+
+    /** Limbs that are all ones or all zeros give the largest columns and the longest carries. */
+    @Test
+    void reducesAndMultipliesExtremeLimbs() {
+        List<BigInteger> factors = new ArrayList<>();
+        for (int pattern = 0; pattern < 1 << 10; pattern++) {
+            BigInteger number = BigInteger.ZERO;
+            for (int bit = 0; bit < 512; bit++) {
+                number = (pattern >> (bit / 52) & 1) == 1 ? number.setBit(bit) : number;
+            }
+            assertThat(Scalar.reduce(bytes(number, 64))).isEqualTo(scalar(number.mod(L)));
+            if (pattern < 1 << 5) {
+                factors.add(number.mod(BigInteger.ONE.shiftLeft(252)));
+            }
+        }
+        for (BigInteger a : factors) {
+            for (BigInteger b : factors) {
+                assertThat(scalar(a).multiply(scalar(b)))
+                        .isEqualTo(scalar(a.multiply(b).mod(L)));
+            }
         }
     }
 

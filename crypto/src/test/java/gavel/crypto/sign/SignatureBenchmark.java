@@ -37,6 +37,8 @@ public class SignatureBenchmark {
         ONE(1, 1, 0),
         VOTES_14(14, 14, 0),
         VOTES_100(100, 21, 0),
+        VOTES_294(294, 21, 0),
+        BIDS_8(8, 8, 0),
         BIDS_50(50, 50, 0),
         BIDS_1000(1000, 1000, 0),
         BIDS_1000_FORGED_1(1000, 1000, 1),
@@ -77,7 +79,7 @@ public class SignatureBenchmark {
 
     @State(Scope.Thread)
     public static class Unsigned {
-        @Param({"1", "8", "1000"})
+        @Param({"1", "21", "1000"})
         public int count;
     }
 
