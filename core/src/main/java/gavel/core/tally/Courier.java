@@ -71,8 +71,8 @@ final class Courier {
             TallyMessage holds = new TallyMessage.Holds(auction, List.of(item));
             if (self.shard() != 0) {
                 self.send(ownFirst(), holds);
-            } else if (item.equals(Item.RESULT)) {
-                // A peer that is still opening cannot count the votes, and its readers need not wait for it.
+            } else {
+                // For a peer that is still opening, or whose own organisation is late in another shard.
                 self.broadcast(holds);
             }
             onHeld.run();

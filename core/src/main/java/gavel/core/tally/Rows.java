@@ -1,6 +1,5 @@
 package gavel.core.tally;
 
-import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Revealed;
 import gavel.wire.Digest;
@@ -25,7 +24,7 @@ sealed interface Rows permits Rows.InMemory, StoredRows {
 
         @Override
         public Optional<ProvedPage> page(int lot, int number) {
-            return number < Page.count(revealed.tally().lots().get(lot).rows())
+            return number < revealed.pages(lot)
                     ? Optional.of(revealed.page(revealed.firstLeaf(lot) + number))
                     : Optional.empty();
         }

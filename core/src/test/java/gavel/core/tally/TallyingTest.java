@@ -115,7 +115,13 @@ class TallyingTest {
         day.forge =
                 (from, message) -> from.validator() <= 2 && message instanceof TallyMessage.Gives(CertifiedTally real)
                         ? new TallyMessage.Gives(new CertifiedTally(
-                                new Tally(real.auction(), 1, real.tally().revealed(), List.of()), real.certificate()))
+                                new Tally(
+                                        real.auction(),
+                                        1,
+                                        real.tally().revealed(),
+                                        real.tally().lots(),
+                                        new byte[0]),
+                                real.certificate()))
                         : message;
         day.runMs(5_000);
         day.settle();

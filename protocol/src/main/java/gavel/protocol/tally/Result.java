@@ -48,11 +48,17 @@ public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots
     }
 
     private static LotResult merge(String name, Optional<Money> reserve, List<Tally> tallies, int lot) {
-        Optional<Offer> best = Optional.empty();
         int rows = 0;
+        long bestCents = Amounts.UNOPENABLE;
         for (Tally tally : tallies) {
-            rows += tally.lots().get(lot).rows();
-            best = Offer.better(best, tally.lots().get(lot).best());
+            rows += tally.rows(lot);
+            bestCents = Math.max(bestCents, tally.bestCents(lot));
+        }
+        Optional<Offer> best = Optional.empty();
+        for (Tally tally : tallies) {
+            if (tally.bestCents(lot) == bestCents) {
+                best = Offer.better(best, tally.best(lot));
+            }
         }
         Optional<Offer> winner =
                 best.filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);

@@ -35,7 +35,7 @@ public final class Revealed {
         for (int lot = 0; lot < paging.lots(); lot++) {
             lots.add(new Tally.Lot(paging.rows(lot), best.get(lot)));
         }
-        this.tally = new Tally(auction, paging.standings().shard(), tree.root(), List.copyOf(lots));
+        this.tally = Tally.of(auction, paging.standings().shard(), tree.root(), lots);
     }
 
     public Tally tally() {
@@ -50,6 +50,11 @@ public final class Revealed {
     /** The leaf of a lot's first page. */
     public int firstLeaf(int lot) {
         return paging.firstLeaf(lot);
+    }
+
+    /** How many pages a lot has. */
+    public int pages(int lot) {
+        return Page.count(paging.rows(lot));
     }
 
     public int lotOf(int leaf) {

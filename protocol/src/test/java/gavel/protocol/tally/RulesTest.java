@@ -105,13 +105,10 @@ class RulesTest {
         register.add(List.of(first, alone(twin, 2, 10)));
 
         HashedPages pages = new Paging(new Standings(register, DAY.auction.bidders(), 0)).hash(0, 1);
-        Tally.Lot lot = new Revealed(DAY.auction.id(), List.of(pages.open(_ -> new long[] {50})))
-                .tally()
-                .lots()
-                .getFirst();
-        assertThat(lot.rows()).isEqualTo(2);
-        assertThat(lot.best().orElseThrow().slot()).isEqualTo(twin.slot());
-        assertThat(lot.best().orElseThrow().rank().stampNs()).isEqualTo(10);
+        Tally tally = new Revealed(DAY.auction.id(), List.of(pages.open(_ -> new long[] {50}))).tally();
+        assertThat(tally.rows(0)).isEqualTo(2);
+        assertThat(tally.best(0).orElseThrow().slot()).isEqualTo(twin.slot());
+        assertThat(tally.best(0).orElseThrow().rank().stampNs()).isEqualTo(10);
     }
 
     @Test
