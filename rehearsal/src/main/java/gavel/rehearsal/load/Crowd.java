@@ -62,9 +62,14 @@ public record Crowd(Cluster cluster, int readers, int lotsEach, int connections)
             for (int i = 0; i < readers; i++) {
                 asked.add(ask(clients.get(i), auction, lots.get(i)));
             }
-            return report(
-                    auction,
-                    Futures.all(asked).join().stream().flatMap(Optional::stream).toList());
+            List<Served> served =
+                    Futures.all(asked).join().stream().flatMap(Optional::stream).toList();
+            if (!served.isEmpty()) {
+                // Hanging up costs as much as reading, and other processes' readers may still be waiting.
+                TimeUnit.NANOSECONDS.sleep(served.getFirst().signedNs() + TARGET.toNanos() - Times.nowNs());
+            }
+            clients.forEach(Client::close);
+            return report(auction, served);
         }
     }
 
