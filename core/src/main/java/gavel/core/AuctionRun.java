@@ -88,6 +88,10 @@ final class AuctionRun {
         auction.result().ifPresent(_ -> reach(Step.SETTLEMENT));
     }
 
+    long backlogNs() {
+        return opening.backlogNs();
+    }
+
     boolean isSettled() {
         return auction.stage() == Stage.SETTLED;
     }

@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.message.Message;
 import gavel.protocol.Cluster;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,12 +11,14 @@ import java.util.stream.IntStream;
 public final class Liveness {
     public static final Duration HEARTBEAT = Duration.ofMillis(250);
     private static final long SILENT_NS = Duration.ofMillis(800).toNanos();
+    private static final long MAX_BACKLOG_NS = Duration.ofHours(1).toNanos();
 
     private final Cluster cluster;
     private final int self;
     private final Host host;
     private final long[] heardNs;
     private final long[] clockAheadNs;
+    private final long[] backlogNs;
     private final boolean[] active;
     private int turn;
 
@@ -25,6 +28,7 @@ public final class Liveness {
         this.host = host;
         this.heardNs = new long[cluster.size() + 1];
         this.clockAheadNs = new long[cluster.size() + 1];
+        this.backlogNs = new long[cluster.size() + 1];
         this.active = new boolean[cluster.size() + 1];
         this.turn = self;
         Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
@@ -34,9 +38,10 @@ public final class Liveness {
         heardNs[validator] = host.monotonicNs();
     }
 
-    void heartbeat(int validator, long wallNs, boolean isActive) {
-        clockAheadNs[validator] = wallNs - host.wallNs();
-        active[validator] = isActive;
+    void heartbeat(int validator, Message.Heartbeat beat) {
+        clockAheadNs[validator] = beat.wallNs() - host.wallNs();
+        active[validator] = beat.active();
+        backlogNs[validator] = Math.clamp(beat.backlogNs(), 0, MAX_BACKLOG_NS);
     }
 
     public boolean alive(int validator) {
@@ -51,6 +56,11 @@ public final class Liveness {
     /** How far its clock was ahead of this one at its last heartbeat, less the time that took to arrive. */
     public long clockAheadNs(int validator) {
         return clockAheadNs[validator];
+    }
+
+    /** How far behind it last said that it is with its share of an opening. */
+    public long backlogNs(int validator) {
+        return backlogNs[validator];
     }
 
     /** The validators that are alive, this one included. */

@@ -121,7 +121,7 @@ public final class Validator {
                 run(it.auction()).ifPresentOrElse(run -> run.onMessage(from, it), () -> refill.onMessage(from, it));
             case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
             case ResultMessage it -> copier.onMessage(from, it);
-            case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it.wallNs(), it.active());
+            case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
             case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
             case RefillMessage it when neighbour -> refill.onMessage(sender, it);
@@ -183,7 +183,9 @@ public final class Validator {
     }
 
     private boolean beat() {
-        self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active()));
+        long backlogNs =
+                runs.values().stream().mapToLong(AuctionRun::backlogNs).max().orElse(0);
+        self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active(), backlogNs));
         retireRuns();
         refill.tick();
         // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.

@@ -23,8 +23,12 @@ public final class NetworkedHost extends VirtualHost {
 
     /** Tells {@code self} that another validator is alive and voting. */
     public static void heartbeat(Self self, int from) {
+        heartbeat(self, from, 0);
+    }
+
+    public static void heartbeat(Self self, int from, long backlogNs) {
         self.liveness().heard(from);
-        self.liveness().heartbeat(from, self.host().wallNs(), true);
+        self.liveness().heartbeat(from, new Message.Heartbeat(self.host().wallNs(), true, backlogNs));
     }
 
     /** Makes every job take so many times as long. */

@@ -27,7 +27,8 @@ public sealed interface Message
      * A sign of life, with the sender's clock.
      *
      * @param active whether the sender has finished recovery
+     * @param backlogNs how long its oldest job of an opening has waited
      */
     @Tag(1)
-    record Heartbeat(long wallNs, boolean active) implements Message {}
+    record Heartbeat(long wallNs, boolean active, long backlogNs) implements Message {}
 }

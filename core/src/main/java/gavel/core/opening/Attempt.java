@@ -103,7 +103,7 @@ final class Attempt {
     }
 
     private Canvass canvass(Collection<Integer> members) {
-        List<Integer> order = parts.laggards().prefer(state.order).stream()
+        List<Integer> order = parts.laggards().prefer(state.order, parts.turns().backlogs()).stream()
                 .sorted(Comparator.comparing(validator -> !members.contains(validator)))
                 .toList();
         return new Canvass(

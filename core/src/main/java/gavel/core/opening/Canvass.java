@@ -97,17 +97,21 @@ final class Canvass {
                 .toList();
     }
 
-    /** A validator is slow only by comparison: it gets at least as long again as half of the answers took. */
+    /**
+     * A validator is slow only by comparison: it has had as long again as half of the answers took, or all that a
+     * quorum without a backlog would need, or says itself that it is far behind the rest.
+     */
     private void noteOverdue(List<Integer> awaited, long nowNs) {
-        boolean compared = usualNs != NEVER;
-        long patienceNs = parts.turns().patienceNs();
-        long graceNs = compared ? Math.max(usualNs, patienceNs / 4) : patienceNs;
-        long allowedNs =
-                (compared ? usualNs : 0) + graceNs * leniency * (parts.jobs().busy() ? BUSY_GRACE : 1);
+        Turns turns = parts.turns();
+        Backlogs backlogs = turns.backlogs();
+        long patienceNs = turns.patienceNs();
+        int factor = leniency * (parts.jobs().busy() ? BUSY_GRACE : 1);
+        long comparedNs = usualNs + (usualNs == NEVER ? 0 : factor * Math.max(usualNs, patienceNs / 4));
         for (int validator : awaited) {
-            if (nowNs - Objects.requireNonNull(askedNs.get(validator)) > allowedNs
-                    && overdue.add(validator)
-                    && compared) {
+            long sinceNs = Objects.requireNonNull(askedNs.get(validator));
+            boolean slow = nowNs - sinceNs > comparedNs || nowNs - turns.waitingSinceNs(sinceNs) > factor * patienceNs;
+            boolean behind = backlogs.isOverloaded(validator) && nowNs - sinceNs > leniency * turns.retryNs() / 2;
+            if ((slow || behind) && overdue.add(validator) && !behind && usualNs != NEVER) {
                 parts.laggards().add(validator);
             }
         }

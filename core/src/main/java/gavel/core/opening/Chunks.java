@@ -119,9 +119,7 @@ final class Chunks {
 
     private void hold(ChunkState state) {
         state.hold();
-        if (unheld.remove(state.id) != null) {
-            turns.finished(state);
-        }
+        unheld.remove(state.id);
     }
 
     /** The chunks of a lane that have become whole since this was last asked. */

@@ -36,8 +36,4 @@ final class Durations {
                 .toArray();
         return lengths.length == 0 ? 0 : lengths[lengths.length / 2];
     }
-
-    void forget() {
-        samples.clear();
-    }
 }

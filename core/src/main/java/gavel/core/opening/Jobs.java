@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The arithmetic that is waiting for a worker. A job is prepared only when a worker is nearly free, so a validator that
@@ -46,10 +47,12 @@ final class Jobs {
 
     private record Key(Line line, Record subject) {}
 
+    private record Waiting(Plan plan, long sinceNs) {}
+
     private final Host host;
     private final Durations durations;
     private final Supplier<Host.Priority> priority;
-    private final SequencedMap<Line, SequencedMap<Record, Plan>> waiting = new LinkedHashMap<>();
+    private final SequencedMap<Line, SequencedMap<Record, Waiting>> waiting = new LinkedHashMap<>();
     /** With the time at which each began, the oldest first. */
     private final SequencedMap<Key, Long> running = new LinkedHashMap<>();
 
@@ -69,7 +72,10 @@ final class Jobs {
     void add(Step step, int sender, Record subject, Plan plan) {
         if (!stopped && !isRunning(step, sender, subject)) {
             waiting.computeIfAbsent(new Line(step, sender), _ -> new LinkedHashMap<>())
-                    .put(subject, plan);
+                    .merge(
+                            subject,
+                            new Waiting(plan, host.monotonicNs()),
+                            (old, _) -> new Waiting(plan, old.sinceNs()));
             startMore();
         }
     }
@@ -98,6 +104,14 @@ final class Jobs {
                 : host.monotonicNs() - running.firstEntry().getValue();
     }
 
+    /** How long the oldest job has been waiting or running. */
+    long backlogNs() {
+        long nowNs = host.monotonicNs();
+        Stream<Long> queuedNs = waiting.values().stream()
+                .map(line -> line.firstEntry().getValue().sinceNs());
+        return nowNs - Stream.concat(queuedNs, running.values().stream()).reduce(nowNs, Math::min);
+    }
+
     void stop() {
         stopped = true;
         waiting.clear();
@@ -106,13 +120,13 @@ final class Jobs {
     private void startMore() {
         while (!isFull() && !waiting.isEmpty()) {
             Line line = waiting.firstEntry().getKey();
-            SequencedMap<Record, Plan> plans = Objects.requireNonNull(waiting.remove(line));
-            Map.Entry<Record, Plan> next = plans.pollFirstEntry();
+            SequencedMap<Record, Waiting> plans = Objects.requireNonNull(waiting.remove(line));
+            Map.Entry<Record, Waiting> next = plans.pollFirstEntry();
             if (!plans.isEmpty()) {
                 waiting.putLast(line, plans);
             }
 
-            next.getValue().prepare().ifPresent(job -> start(new Key(line, next.getKey()), job));
+            next.getValue().plan().prepare().ifPresent(job -> start(new Key(line, next.getKey()), job));
         }
     }
 

@@ -137,7 +137,7 @@ final class Keeper {
         }
         Whole whole = inbox.take(sender, state.id, Whole.class).orElseThrow();
         IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
-        int place = Turns.place(state, parts.turns().able());
+        int place = Long.bitCount(state.ahead & parts.turns().able());
         boolean witness = place > 0
                 && place < self.cluster().overlap()
                 && parts.blinds().open().isEmpty();

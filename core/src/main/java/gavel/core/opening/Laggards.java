@@ -34,19 +34,20 @@ final class Laggards {
     }
 
     /** This validator is about to do a chunk's work, so the one whose turn it was has left it undone. */
-    void takeOver(ChunkState state, long able) {
+    void takeOver(ChunkState state, Turns.Rota rota) {
         state.order.stream()
-                .filter(validator -> (state.ahead & able & 1L << validator) != 0)
+                .filter(validator -> (state.ahead & rota.willing() & 1L << validator) != 0)
                 .findFirst()
                 .ifPresent(this::add);
     }
 
-    /** This validator, then the others in the order given, but with the laggards last. */
-    List<Integer> prefer(List<Integer> order) {
+    /** This validator, then the others in the order given, but with those who are behind later and the laggards last. */
+    List<Integer> prefer(List<Integer> order, Backlogs backlogs) {
         long nowNs = self.host().monotonicNs();
         return order.stream()
-                .sorted(Comparator.comparingLong(validator ->
-                        validator == self.validator() ? Long.MIN_VALUE : Math.max(untilNs[validator], nowNs)))
+                .sorted(Comparator.<Integer, Boolean>comparing(validator -> validator != self.validator())
+                        .thenComparingLong(validator -> Math.max(untilNs[validator], nowNs))
+                        .thenComparingLong(backlogs::excessNs))
                 .toList();
     }
 }

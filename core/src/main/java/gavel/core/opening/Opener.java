@@ -39,19 +39,19 @@ final class Opener {
                 || !parts.blinds().suffice()) {
             return;
         }
-        long able = parts.turns().able();
+        Turns.Rota rota = parts.turns().rota();
         long nowNs = parts.nowNs();
         long patienceNs = parts.turns().patienceNs() * (parts.jobs().busy() ? BUSY_PATIENCE : 1);
         List<ChunkState> due = new ArrayList<>();
         for (ChunkState state : parts.chunks().unheld()) {
-            if (nowNs >= dueNs(state, able, patienceNs) && !state.accepting && !attempts.containsKey(state.id)) {
+            if (nowNs >= dueNs(state, rota, patienceNs) && !state.accepting && !attempts.containsKey(state.id)) {
                 due.add(state);
             }
         }
-        due.sort(Comparator.comparingInt(state -> Turns.place(state, able)));
+        due.sort(Comparator.comparingInt(state -> rota.place(state)));
         for (ChunkState state : due) {
-            if (attempts.size() < (Turns.place(state, able) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
-                parts.laggards().takeOver(state, able);
+            if (attempts.size() < (rota.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
+                parts.laggards().takeOver(state, rota);
                 Attempt attempt = new Attempt(parts, state, review);
                 attempts.put(state.id, attempt);
                 attempt.step();
@@ -64,10 +64,14 @@ final class Opener {
     }
 
     /** Each opener ahead that is already at work makes the wait longer, so that openers do not pile up on one chunk. */
-    private long dueNs(ChunkState state, long able, long patienceNs) {
-        int atWork = Math.max(1, Long.bitCount(state.openers & state.ahead & able));
-        return Math.max(
-                parts.turns().readyNs(state) + Turns.place(state, able) * patienceNs,
-                state.attendedNs + atWork * patienceNs);
+    private long dueNs(ChunkState state, Turns.Rota rota, long patienceNs) {
+        Turns turns = parts.turns();
+        int place = rota.place(state);
+        int atWork = Math.max(1, Long.bitCount(state.openers & state.ahead & rota.willing()));
+        return place == 0
+                ? state.attendedNs + patienceNs
+                : Math.max(
+                        turns.waitingSinceNs(turns.readyNs(state)) + place * patienceNs,
+                        turns.waitingSinceNs(state.attendedNs) + atWork * patienceNs);
     }
 }

@@ -176,6 +176,11 @@ public final class Opening {
         return Optional.ofNullable(opened);
     }
 
+    /** How long its oldest job has waited. Peers give less work to a validator that is far behind the rest. */
+    public long backlogNs() {
+        return parts.jobs().backlogNs();
+    }
+
     public void stop() {
         stopped = true;
         parts.jobs().stop();

@@ -23,16 +23,28 @@ final class Turns {
     /** A chunk takes four jobs, one after another, and not all are alike. */
     private static final int JOBS_FOR_A_CHUNK = 8;
 
+    /**
+     * Who takes turns at the moment.
+     *
+     * @param willing a bit for each validator that is able and not overloaded
+     * @param yielding whether this validator is overloaded, and so lets the next one go first
+     */
+    record Rota(long willing, boolean yielding) {
+        /** How many turns come before this validator's. */
+        int place(ChunkState state) {
+            return Long.bitCount(state.ahead & willing) + (yielding ? 1 : 0);
+        }
+    }
+
     private final Self self;
     private final Auction auction;
     private final Jobs jobs;
-    private final Durations chunks;
     private long liars;
     private long sinceNs;
+    private long backloggedNs = Long.MIN_VALUE;
 
     Turns(Self self, Auction auction, Jobs jobs) {
         this.jobs = jobs;
-        this.chunks = new Durations(self.host());
         this.self = self;
         this.auction = auction;
         restart();
@@ -62,9 +74,21 @@ final class Turns {
         return able & ~liars;
     }
 
-    /** How many able validators come before this one. */
-    static int place(ChunkState state, long able) {
-        return Long.bitCount(state.ahead & able);
+    Backlogs backlogs() {
+        Backlogs backlogs = new Backlogs(self, able());
+        if (backlogs.areGeneral()) {
+            backloggedNs = self.host().monotonicNs();
+        }
+        return backlogs;
+    }
+
+    Rota rota() {
+        Backlogs backlogs = backlogs();
+        long overloaded = 0;
+        for (int validator = 1; validator <= self.cluster().size(); validator++) {
+            overloaded |= backlogs.isOverloaded(validator) ? 1L << validator : 0;
+        }
+        return new Rota(able() & ~overloaded, backlogs.isOverloaded(self.validator()));
     }
 
     /** Records that a validator sent something that no honest one could. */
@@ -93,22 +117,23 @@ final class Turns {
 
     /**
      * How long an opener may show no progress before its work is done again. That is costly, so an opener is slow only
-     * by comparison with other chunks and with this validator's own jobs: when all are slow, more openers are no help.
+     * by comparison with this validator's own jobs.
      */
     long patienceNs() {
-        long usualNs = Math.max(2 * chunks.typicalNs(), JOBS_FOR_A_CHUNK * jobs.typicalNs());
-        return Math.clamp(usualNs, retryNs(), MAX_PATIENCE_NS);
+        return Math.clamp(JOBS_FOR_A_CHUNK * jobs.typicalNs(), retryNs(), MAX_PATIENCE_NS);
     }
 
-    /** Notes how long a chunk took to get its combination. */
-    void finished(ChunkState state) {
-        chunks.ended(readyNs(state));
+    /**
+     * From when to count a wait that began at {@code beganNs}. While all have a backlog, doing work twice is no help, so
+     * that time is left out. But a liar can keep queues full, so only up to a limit.
+     */
+    long waitingSinceNs(long beganNs) {
+        return Math.clamp(backloggedNs, beganNs, beganNs + MAX_PATIENCE_NS);
     }
 
     /** Starts every chunk's clock again, because what can be done has changed. */
     void restart() {
         sinceNs = self.host().monotonicNs();
-        chunks.forget();
     }
 
     /** Since when the chunk could have been worked on. */

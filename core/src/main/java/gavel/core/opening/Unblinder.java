@@ -22,7 +22,8 @@ import java.util.function.Consumer;
 
 /**
  * Turns W into amounts once the blinds are open. Computing K costs several times as much as checking it, so each
- * validator computes its own part, checks the keys for which it is one of the {@link Witnesses}, and takes their word for the rest. It needs nobody: whatever does not come, it computes itself.
+ * validator computes its own part, checks the keys for which it is one of the {@link Witnesses}, and takes their word
+ * for the rest. It needs nobody: whatever does not come, it computes itself.
  */
 final class Unblinder {
     /** How long each validator ahead of this one is given at least, once no more keys are arriving. */
@@ -60,28 +61,28 @@ final class Unblinder {
     /** Queues the chunks whose first turn this validator has. */
     void start(List<ChunkState> states) {
         if (parts.blinds().open().isPresent()) {
-            long able = parts.turns().able();
+            Turns.Rota rota = parts.turns().rota();
             states.stream()
-                    .filter(state -> state.locked != null && Turns.place(state, able) == 0)
+                    .filter(state -> state.locked != null && rota.place(state) == 0)
                     .forEach(state -> queue(state, 0));
         }
     }
 
-    /** Fills idle workers with the chunks that others have not delivered. */
+    /** Fills idle workers with the chunks that others have not delivered, from the end that they reach last. */
     void takeOver() {
         if (parts.blinds().open().isEmpty() || parts.jobs().busy()) {
             return;
         }
-        long able = parts.turns().able();
+        Turns.Rota rota = parts.turns().rota();
         long nowNs = parts.nowNs();
         long turnNs = Math.clamp(JOBS_IN_A_TURN * parts.jobs().typicalNs(), TURN_NS, MAX_TURN_NS);
-        List<ChunkState> due = parts.chunks().locked().stream()
-                .filter(state -> !state.accepting && nowNs >= dueNs(state, Turns.place(state, able), turnNs))
-                .sorted(Comparator.comparingInt(state -> Turns.place(state, able)))
+        List<ChunkState> due = List.copyOf(parts.chunks().locked()).reversed().stream()
+                .filter(state -> !state.accepting && nowNs >= dueNs(state, rota.place(state), turnNs))
+                .sorted(Comparator.comparingInt(state -> rota.place(state)))
                 .toList();
         for (int i = 0; i < due.size() && !parts.jobs().busy(); i++) {
-            parts.laggards().takeOver(due.get(i), able);
-            queue(due.get(i), Turns.place(due.get(i), able));
+            parts.laggards().takeOver(due.get(i), rota);
+            queue(due.get(i), rota.place(due.get(i)));
         }
     }
 

@@ -42,7 +42,7 @@ final class Witnesses {
             this.cents = cents;
             this.canvass = new Canvass(
                     parts,
-                    parts.laggards().prefer(state.order),
+                    parts.laggards().prefer(state.order, parts.turns().backlogs()),
                     self.cluster().overlap(),
                     1,
                     new Canvass.Question(_ -> true, witness -> self.send(witness, keys), signatures::containsKey));

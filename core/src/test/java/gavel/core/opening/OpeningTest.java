@@ -83,6 +83,27 @@ class OpeningTest {
     }
 
     @Test
+    void aValidatorThatIsFarBehindIsGivenNoWorkAndHoldsNobodyUp() {
+        all.member(4).feignedBacklog = ofSeconds(5);
+        all.runToClose();
+        all.traffic.clear();
+        all.logCut();
+        all.assertOpensWithin(ofMillis(400));
+        assertThat(all.traffic)
+                .filteredOn(sent -> sent.from() == 4)
+                .extracting(sent -> sent.message().getClass().getSimpleName())
+                .containsOnly("Held", "Release");
+    }
+
+    @Test
+    void liarsWhoFeignABacklogAndStallAreWaitedForOnlySoLong() {
+        List.of(2, 3, 4).forEach(liar -> all.member(liar).feignedBacklog = ofMillis(200));
+        all.tamper = sent -> sent.from() == 3 ? null : sent;
+        all.close();
+        all.assertOpensWithin(ofSeconds(7), 1, 5, 6, 7);
+    }
+
+    @Test
     void fallsSilentWhenDone() {
         all.close();
         all.assertOpensWithin(ofSeconds(1));

@@ -43,6 +43,7 @@ final class Openings {
         Self self;
         Opening opening;
         boolean retired;
+        Duration feignedBacklog = Duration.ZERO;
 
         Member(int number) {
             this.number = number;
@@ -60,7 +61,8 @@ final class Openings {
                     new Opening(self, day.share(number), auction, lanes, command -> submit(number, command), () -> {});
             host.after(Duration.ZERO, opening::advance);
             self.repeat(Liveness.HEARTBEAT, () -> {
-                living().forEach(other -> NetworkedHost.heartbeat(other.self, number));
+                long backlogNs = opening.backlogNs() + feignedBacklog.toNanos();
+                living().forEach(other -> NetworkedHost.heartbeat(other.self, number, backlogNs));
                 return true;
             });
         }
