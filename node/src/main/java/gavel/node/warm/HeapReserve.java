@@ -12,7 +12,7 @@ import java.util.List;
  * to a size that is wrong on either a small machine or a large one.
  */
 final class HeapReserve {
-    private static final long MOST_BYTES = 1_600L << 20;
+    private static final long MOST_BYTES = 1_800L << 20;
 
     /** With its header, an array of this size fills whole regions of the collector. */
     private static final int PIECE_BYTES = (32 << 20) - 64;
@@ -21,9 +21,12 @@ final class HeapReserve {
 
     /** {@code between} runs after each piece, and may throw to stop. */
     static void take(Runnable between) {
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");
+        HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        // The collector is neither to add room of its own on top of the pieces, nor to give theirs back.
+        flags.setVMOption("MinHeapFreeRatio", "0");
+        flags.setVMOption("MaxHeapFreeRatio", "100");
         Runtime jvm = Runtime.getRuntime();
-        long wantedBytes = Math.min(MOST_BYTES, jvm.maxMemory() / 4 * 3);
+        long wantedBytes = Math.min(MOST_BYTES, jvm.maxMemory() / 5 * 4);
         List<byte[]> pieces = new ArrayList<>();
         try {
             while (jvm.totalMemory() - jvm.freeMemory() + PIECE_BYTES < wantedBytes) {

@@ -81,6 +81,10 @@ final class PracticeCluster implements AutoCloseable {
         return cluster;
     }
 
+    List<Node> nodes() {
+        return nodes;
+    }
+
     SigningKey exchange() {
         return exchange;
     }

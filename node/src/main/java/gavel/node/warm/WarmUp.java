@@ -34,7 +34,8 @@ public final class WarmUp implements AutoCloseable {
     /** The optimising compiler takes a method after 5,000 to 15,000 calls, and most run once for each request. */
     private static final int ENOUGH_BIDS = 20_000;
 
-    private static final int MOST_AUCTIONS = 8;
+    /** A slow machine starts no further practice auction after this long. */
+    private static final Duration LONGEST = Duration.ofSeconds(50);
 
     private final Monitor monitor;
     private final BiFunction<Seat, Host, Host> wrap;
@@ -79,12 +80,12 @@ public final class WarmUp implements AutoCloseable {
         try {
             awaitReady();
             long startNs = System.nanoTime();
-            HeapReserve.take(this::giveWay);
             awaitVectors();
             int bids = practise();
             // What the practice left in the old generation would otherwise be collected during a real auction.
             giveWay();
             System.gc();
+            HeapReserve.take(this::giveWay);
             LOG.info(
                     "warmed up with {} practice bids in {} s",
                     bids,
@@ -98,11 +99,12 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private int practise() throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        long endNs = System.nanoTime() + LONGEST.toNanos();
         int bids = 0;
         try (PracticeCluster cluster = new PracticeCluster(wrap);
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {
             market.enrol();
-            for (int auction = 1; auction <= MOST_AUCTIONS && bids < ENOUGH_BIDS; auction++) {
+            for (int auction = 1; bids < ENOUGH_BIDS && System.nanoTime() - endNs < 0; auction++) {
                 bids += market.hold("practice-" + auction);
             }
         }

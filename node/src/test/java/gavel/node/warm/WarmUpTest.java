@@ -1,0 +1,64 @@
+package gavel.node.warm;
+
+import static gavel.node.LocalRoster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.Network;
+import gavel.client.Times;
+import gavel.core.Peer;
+import gavel.node.watch.Probe;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class WarmUpTest {
+    private static final Peer FIRST = new Peer(1, 0);
+
+    @Test
+    void aPracticeAuctionRunsToItsResult() throws Exception {
+        try (PracticeCluster cluster = new PracticeCluster((_, host) -> host);
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {});
+                Network network = new Network(cluster.cluster())) {
+            market.enrol();
+            market.hold("first");
+
+            var reader = network.client().reader();
+            var result = reader.result(reader.auction("first").join().id()).join();
+            assertThat(result.result().lots()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void itGivesWayToAnAuctionThatIsNearItsClose() throws Exception {
+        try (PracticeCluster real = new PracticeCluster((_, host) -> host);
+                Network network = new Network(real.cluster())) {
+            AtomicInteger practising = new AtomicInteger();
+            real.nodes().getFirst().warmUp((_, host) -> {
+                practising.incrementAndGet();
+                return host;
+            });
+            await("the practice starts", () -> practising.get() > 0);
+            assertThat(Probe.isWarming(real.cluster(), FIRST)).isTrue();
+
+            Listing soon = new Listing(
+                    "soon", Times.nowNs() + Duration.ofMinutes(4).toNanos(), List.of(Listing.Lot.named("lot")));
+            network.client()
+                    .exchange(real.exchange())
+                    .list(soon, List.of(Money.ZERO))
+                    .join();
+
+            await("the warm-up stops", () -> !Probe.isWarming(real.cluster(), FIRST));
+            // One that had finished would have ended its thread.
+            await(
+                    "it waits to try again",
+                    () -> Thread.getAllStackTraces().keySet().stream()
+                            .anyMatch(thread -> thread.getName().equals("warm-up")
+                                    && thread.getState() == Thread.State.TIMED_WAITING));
+        }
+    }
+}
