@@ -94,6 +94,17 @@ and wishes for different views count together: the test saw 224 view changes in 
 quorum is prompt, so a shard that is slow all over keeps its leader. That version also took 98 ms in the first case, because the
 new leader waited out its 200 ms for the locks of dead peers. It no longer waits for the late.
 
+On real processes (21 validators, 30,000 bids in 20 s, one machine at a load of 60 to 100 from other work, one run each), in
+ms after the close at one validator in the middle of the field:
+
+| fault | reports | close entry | held | unlock | result |
+| --- | --- | --- | --- | --- | --- |
+| the leader and six successors killed 1 s before | 177 | 293 | 1,077 | 1,101 | 1,568 |
+| the same cut off | 932 | 1,272 | 4,112 | 4,230 | 5,629 |
+| the leader and two successors running a tenth of the time | 89 | 175 | 3,188 | 3,291 | 4,284 |
+
+The log's two blocks took 140, 458 and 189 ms of that. The rest is the opening's.
+
 One timer was on the calm path. A validator that had the hold's certificate before it had applied the cut offered it again
 only with its own next vote. It now offers it when the ledger moves.
 

@@ -20,6 +20,8 @@ public final class CloseTimes {
         BATCHES,
         /** It has ranked the cut and hashed the rows. */
         ROWS,
+        /** It has a quorum's word that its shard's cut is combined. */
+        HELD,
         UNLOCK,
         /** It has every amount in its shard's cut. */
         AMOUNTS,

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.CloseTimes;
 import gavel.core.Host.Priority;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Held;
@@ -49,7 +50,8 @@ final class Unlocker {
 
     void onHeld(int sender, Held held) {
         if (!auction.held(self.shard()) && ballot.certificate().isEmpty()) {
-            ballot.add(sender, held.vote());
+            ballot.add(sender, held.vote())
+                    .ifPresent(_ -> self.closeTimes().reach(auction.listing(), CloseTimes.Step.HELD));
             offerCertificate();
         }
     }
