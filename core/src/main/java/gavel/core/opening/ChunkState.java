@@ -61,6 +61,9 @@ final class ChunkState {
     /** A bit for each validator that has done so. */
     long openers;
 
+    /** Until when a combination that was made without this validator may still come. */
+    long expectedNs = Long.MIN_VALUE;
+
     /** When its combination was last asked for. */
     long wantedNs = Long.MIN_VALUE;
 

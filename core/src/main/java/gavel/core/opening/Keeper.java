@@ -20,6 +20,7 @@ import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Openable;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -28,6 +29,8 @@ import java.util.function.IntFunction;
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class Keeper {
     private static final int MAX_WANTED = 64;
+    /** How long a combination that may already exist is waited for. */
+    private static final long FETCH_NS = Duration.ofMillis(400).toNanos();
 
     private sealed interface Verdict {
         record Forged() implements Verdict {}
@@ -61,7 +64,7 @@ final class Keeper {
         Optional<Whole> stored = stored(self, parts.auction(), state.id);
         stored.ifPresent(whole -> inbox.put(self.validator(), whole));
         if (stored.isPresent() || state.source.isOlderThan(longAgoNs)) {
-            state.attendedNs = parts.nowNs();
+            state.expectedNs = parts.nowNs() + FETCH_NS;
             if (stored.isEmpty()) {
                 want(state, self.liveness().nextOther());
             }

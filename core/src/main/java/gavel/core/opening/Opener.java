@@ -44,7 +44,9 @@ final class Opener {
         long patienceNs = parts.turns().patienceNs() * (parts.jobs().busy() ? BUSY_PATIENCE : 1);
         List<ChunkState> due = new ArrayList<>();
         for (ChunkState state : parts.chunks().unheld()) {
-            if (nowNs >= dueNs(state, rota, patienceNs) && !state.accepting && !attempts.containsKey(state.id)) {
+            if (nowNs >= Math.max(state.expectedNs, dueNs(state, rota, patienceNs))
+                    && !state.accepting
+                    && !attempts.containsKey(state.id)) {
                 due.add(state);
             }
         }

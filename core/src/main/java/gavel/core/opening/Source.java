@@ -47,7 +47,7 @@ final class Source {
         List<CheckedBatch> batches = List.copyOf(firm.subList(holding(firm, id.start()), holding(firm, end - 1) + 1));
         return new Source(
                 end - id.start(),
-                batches.getLast().batch().stampNs(),
+                end == id.end() ? batches.getLast().batch().stampNs() : Long.MAX_VALUE,
                 position -> ciphertext(batches, id.start() + position),
                 () -> Chunk.ofBids(cluster, auction, id, batches));
     }
@@ -56,7 +56,7 @@ final class Source {
         return size;
     }
 
-    /** Whether it was whole before this time. The reserves never count as that. */
+    /** Whether it was whole before this time. The reserves and the end of a lane have no such time. */
     boolean isOlderThan(long wallNs) {
         return stampNs < wallNs;
     }

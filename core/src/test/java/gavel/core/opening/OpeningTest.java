@@ -104,6 +104,13 @@ class OpeningTest {
     }
 
     @Test
+    void theEndsOfLanesThatWentQuietLongAgoAreOpenedAtOnce() {
+        Openings quiet = new Openings(new Day(5, 7, 75, Duration.ZERO), 1);
+        quiet.close();
+        quiet.assertOpensWithin(ofMillis(400));
+    }
+
+    @Test
     void fallsSilentWhenDone() {
         all.close();
         all.assertOpensWithin(ofSeconds(1));
