@@ -17,12 +17,15 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,26 +158,70 @@ class BiddingTest {
     }
 
     @Test
-    void oneValidatorCannotAnswerForAnother() {
+    void aBurstSharesNoRequestWithEntriesSentBesideIt() {
+        servers.script = this::acknowledge;
+        Entries burst = bids(100);
+        Entries single = bids(1);
+        Client client = network.client();
+        Bidding bidding = client.bidding(AUCTION, Times.nowNs() + LATER.toNanos(), 0);
+        CompletableFuture.supplyAsync(
+                        () -> List.of(bidding.send(single), bidding.send(burst)),
+                        client.links(0).loop())
+                .join()
+                .forEach(fates -> Futures.all(fates).join());
+        assertThat(servers.heard.stream().map(Asked::entries).distinct()).containsExactlyInAnyOrder(single, burst);
+    }
+
+    @Test
+    void aForgeryThatNobodyHasTimeForIsNotSentUntilTheClose() {
+        servers.script = asked -> refuse(asked, Reason.BUSY);
+        assertThat(send(brokenAt(bids(1), Entries.SIGNATURE_AT + 40), LATER))
+                .containsExactly(new Fate.Refused(Reason.BAD_SIGNATURE));
+    }
+
+    @Test
+    void validatorsThatNeverFinishAHandshakeArePassedOver() throws Exception {
+        servers.script = this::acknowledge;
         Roster roster = servers.cluster.roster();
-        List<Roster.Member> members = new ArrayList<>(roster.members());
-        Roster.Member first = members.getFirst();
-        members.set(
-                0,
-                new Roster.Member(
-                        first.name(),
-                        first.identity(),
-                        first.tlsPin(),
-                        members.get(1).endpoints()));
-        Cluster misdirected =
-                new Cluster(new Roster(roster.name(), 1, QUORUM, 1, roster.exchange(), members), servers.cluster.key());
-        try (Network other = new Network(misdirected)) {
+        try (ServerSocket paused = new ServerSocket(0, SIZE, InetAddress.getLoopbackAddress())) {
+            List<Roster.Member> members = new ArrayList<>(roster.members());
+            for (int i = QUORUM; i < SIZE; i++) {
+                members.set(
+                        i,
+                        movedTo(members.get(i), List.of(new Roster.Endpoint("127.0.0.1", 1, paused.getLocalPort()))));
+            }
+            try (Network other = new Network(with(members))) {
+                List<CompletableFuture<Fate>> fates = new ArrayList<>();
+                for (int i = 0; i < 20; i++) {
+                    fates.addAll(other.client()
+                            .bidding(AUCTION, Times.nowNs() + LATER.toNanos(), 0)
+                            .send(bids(1)));
+                }
+                assertThat(Futures.all(fates).join()).hasOnlyElementsOfType(Fate.Acknowledged.class);
+            }
+        }
+    }
+
+    @Test
+    void oneValidatorCannotAnswerForAnother() {
+        List<Roster.Member> members = new ArrayList<>(servers.cluster.roster().members());
+        members.set(0, movedTo(members.getFirst(), members.get(1).endpoints()));
+        try (Network other = new Network(with(members))) {
             assertThat(other.client().reader().status(1, 0))
                     .failsWithin(LATER)
                     .withThrowableThat()
                     .withMessageContaining("another validator answered");
         }
         assertThat(servers.heard).isEmpty();
+    }
+
+    private Cluster with(List<Roster.Member> members) {
+        Roster roster = servers.cluster.roster();
+        return new Cluster(new Roster(roster.name(), 1, QUORUM, 1, roster.exchange(), members), servers.cluster.key());
+    }
+
+    private static Roster.Member movedTo(Roster.Member member, List<Roster.Endpoint> endpoints) {
+        return new Roster.Member(member.name(), member.identity(), member.tlsPin(), endpoints);
     }
 
     private void assertReceiptDespite(ScriptedCluster.Script liar) {

@@ -35,6 +35,9 @@ final class OwnLane {
     /** What bulk senders may add to one round of all the lanes, which every voter must take in before it votes. */
     private static final int BULK_PER_ROUND = 4096;
 
+    /** One of a client's requests, which is answered only when all of it has been through a batch. */
+    private static final int LEAST_BULK = 256;
+
     private record Waiting(Digest slot, Entries entry, List<Request.Seat> seats) {
         void release() {
             seats.forEach(Request.Seat::pending);
@@ -226,7 +229,7 @@ final class OwnLane {
 
     private void propose() {
         List<Waiting> members = new ArrayList<>();
-        int mostInBulk = Math.min(BULK_PER_ROUND / self.cluster().size(), BatchHeader.MAX_ENTRIES / 2);
+        int mostInBulk = Math.clamp(BULK_PER_ROUND / self.cluster().size(), LEAST_BULK, BatchHeader.MAX_ENTRIES / 2);
         move(ordinary, members, BatchHeader.MAX_ENTRIES - Math.min(bulk.size(), mostInBulk));
         move(bulk, members, mostInBulk);
         Entries entries = Entries.concat(members.stream().map(Waiting::entry).toList());
