@@ -46,6 +46,25 @@ class Tdh2Test {
         }
     }
 
+    /** Here the numerators are longer than the group order. */
+    @Test
+    void theLargestQuorumsInterpolate() {
+        ThresholdKey key = new ThresholdKey(170, Element.GENERATOR, Collections.nCopies(255, Element.GENERATOR));
+        List<Integer> shuffled = range(1, 255);
+        Collections.shuffle(shuffled, random);
+        List<Scalar> polynomial =
+                IntStream.range(0, 170).mapToObj(_ -> Scalar.random(random)).toList();
+        for (List<Integer> validators : List.of(shuffled.subList(0, 170), range(86, 255))) {
+            List<Scalar> values = validators.stream()
+                    .map(j -> polynomial.stream()
+                            .reduce(
+                                    Scalar.ZERO,
+                                    (sum, next) -> sum.multiply(Scalar.of(j)).add(next)))
+                    .toList();
+            assertThat(new Quorum(key, validators).combineScalars(values)).isEqualTo(polynomial.getLast());
+        }
+    }
+
     @Test
     void thirteenOpenNothing() {
         assertThatIllegalArgumentException().isThrownBy(() -> new Quorum(KEY, range(1, 13)));
