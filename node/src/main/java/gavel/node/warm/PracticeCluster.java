@@ -30,6 +30,7 @@ import org.slf4j.helpers.NOPLoggerFactory;
 final class PracticeCluster implements AutoCloseable {
     private static final int VALIDATORS = 4;
     private static final int QUORUM = 3;
+    private static final int MOST_TRIES = 5;
     private static final String LOOPBACK = "127.0.0.1";
 
     private final SecureRandom random = new SecureRandom();
@@ -37,7 +38,7 @@ final class PracticeCluster implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
     private final Cluster cluster;
 
-    PracticeCluster(BiFunction<Seat, Host, Host> wrap) throws IOException {
+    private PracticeCluster(BiFunction<Seat, Host, Host> wrap) throws IOException {
         List<SigningKey> identities = Stream.generate(() -> SigningKey.generate(random))
                 .limit(VALIDATORS)
                 .toList();
@@ -73,6 +74,19 @@ final class PracticeCluster implements AutoCloseable {
         } finally {
             for (ServerSocket port : ports) {
                 port.close();
+            }
+        }
+    }
+
+    /** Another program may take a port just as it is handed to its validator, and then new ones are tried. */
+    static PracticeCluster start(BiFunction<Seat, Host, Host> wrap) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return new PracticeCluster(wrap);
+            } catch (IOException e) {
+                if (tries == MOST_TRIES) {
+                    throw e;
+                }
             }
         }
     }

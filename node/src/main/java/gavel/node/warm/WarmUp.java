@@ -101,7 +101,7 @@ public final class WarmUp implements AutoCloseable {
     private int practise() throws IOException, InterruptedException, ExecutionException, TimeoutException {
         long endNs = System.nanoTime() + LONGEST.toNanos();
         int bids = 0;
-        try (PracticeCluster cluster = new PracticeCluster(wrap);
+        try (PracticeCluster cluster = PracticeCluster.start(wrap);
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {
             market.enrol();
             for (int auction = 1; bids < ENOUGH_BIDS && System.nanoTime() - endNs < 0; auction++) {

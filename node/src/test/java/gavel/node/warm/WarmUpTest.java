@@ -21,7 +21,7 @@ class WarmUpTest {
 
     @Test
     void aPracticeAuctionRunsToItsResult() throws Exception {
-        try (PracticeCluster cluster = new PracticeCluster((_, host) -> host);
+        try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {});
                 Network network = new Network(cluster.cluster())) {
             market.enrol();
@@ -35,7 +35,7 @@ class WarmUpTest {
 
     @Test
     void itGivesWayToAnAuctionThatIsNearItsClose() throws Exception {
-        try (PracticeCluster real = new PracticeCluster((_, host) -> host);
+        try (PracticeCluster real = PracticeCluster.start((_, host) -> host);
                 Network network = new Network(real.cluster())) {
             AtomicInteger practising = new AtomicInteger();
             real.nodes().getFirst().warmUp((_, host) -> {
