@@ -70,10 +70,11 @@ final class Opener {
         Turns turns = parts.turns();
         int place = rota.place(state);
         int atWork = Math.max(1, Long.bitCount(state.openers & state.ahead & rota.willing()));
-        return place == 0
-                ? state.attendedNs + patienceNs
-                : Math.max(
-                        turns.waitingSinceNs(turns.readyNs(state)) + place * patienceNs,
-                        turns.waitingSinceNs(state.attendedNs) + atWork * patienceNs);
+        if (place == 0) {
+            return (state.openers & turns.able()) == 0 ? Long.MIN_VALUE : state.attendedNs + patienceNs;
+        }
+        return Math.max(
+                turns.waitingSinceNs(turns.readyNs(state)) + place * patienceNs,
+                turns.waitingSinceNs(state.attendedNs) + atWork * patienceNs);
     }
 }
