@@ -1,5 +1,8 @@
 # The opening
 
+This is the first design. [Less work for each bid](less-work-for-each-bid.md) changed who does each step, and how slowness
+is judged.
+
 ## The problem
 
 Twenty million shares must be made, moved and checked, results are due within seconds of the close, and a crash must not
