@@ -5,12 +5,16 @@ import gavel.protocol.Cluster;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Which processes of this shard were heard from lately. It is a hint for speed: no safety rule may rest on it. */
 public final class Liveness {
     public static final Duration HEARTBEAT = Duration.ofMillis(250);
     private static final long SILENT_NS = Duration.ofMillis(800).toNanos();
+    /** Heartbeats are most of an idle process's work, so at rest it sends one in so many, and is given as much longer. */
+    private static final int REST_BEATS = 4;
+
     private static final long MAX_BACKLOG_NS = Duration.ofHours(1).toNanos();
 
     private final Cluster cluster;
@@ -20,6 +24,8 @@ public final class Liveness {
     private final long[] clockAheadNs;
     private final long[] backlogNs;
     private final boolean[] active;
+    private final boolean[] resting;
+    private int beatsToLeaveOut;
     private int turn;
 
     Liveness(Cluster cluster, int self, Host host) {
@@ -30,6 +36,7 @@ public final class Liveness {
         this.clockAheadNs = new long[cluster.size() + 1];
         this.backlogNs = new long[cluster.size() + 1];
         this.active = new boolean[cluster.size() + 1];
+        this.resting = new boolean[cluster.size() + 1];
         this.turn = self;
         Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
     }
@@ -41,11 +48,23 @@ public final class Liveness {
     void heartbeat(int validator, Message.Heartbeat beat) {
         clockAheadNs[validator] = beat.wallNs() - host.wallNs();
         active[validator] = beat.active();
+        resting[validator] = beat.resting();
         backlogNs[validator] = Math.clamp(beat.backlogNs(), 0, MAX_BACKLOG_NS);
     }
 
+    /** Sends this beat's heartbeat, unless it is left out. A peer that is recovering is owed every one. */
+    void beat(boolean isActive, long ownBacklogNs, boolean mayRest, Consumer<Message> broadcast) {
+        boolean rests = mayRest && living().stream().allMatch(other -> other == self || active[other]);
+        if (rests && beatsToLeaveOut > 0) {
+            beatsToLeaveOut--;
+        } else {
+            beatsToLeaveOut = rests ? REST_BEATS - 1 : 0;
+            broadcast.accept(new Message.Heartbeat(host.wallNs(), isActive, ownBacklogNs, rests));
+        }
+    }
+
     public boolean alive(int validator) {
-        return validator == self || host.monotonicNs() - heardNs[validator] < SILENT_NS;
+        return aliveAt(validator, host.monotonicNs());
     }
 
     /** Whether it is alive and last said that it has finished recovery. */
@@ -72,7 +91,12 @@ public final class Liveness {
     }
 
     public boolean hasQuorum() {
-        return heardWithin(SILENT_NS) >= cluster.quorum();
+        long nowNs = host.monotonicNs();
+        int living = 0;
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            living += aliveAt(validator, nowNs) ? 1 : 0;
+        }
+        return living >= cluster.quorum();
     }
 
     /** How many validators were heard from that lately, this one included. */
@@ -101,5 +125,10 @@ public final class Liveness {
         List<Integer> others =
                 living().stream().filter(validator -> validator != self).toList();
         return others.isEmpty() ? nextOther() : others.get(host.random().nextInt(others.size()));
+    }
+
+    private boolean aliveAt(int validator, long nowNs) {
+        return validator == self
+                || nowNs - heardNs[validator] < (resting[validator] ? REST_BEATS * SILENT_NS : SILENT_NS);
     }
 }

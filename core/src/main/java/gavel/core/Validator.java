@@ -28,6 +28,7 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Validator {
     public static final int MAX_REQUEST_ENTRIES = Limits.ENTRIES_PER_REQUEST;
+
+    private static final Duration REST_UNTIL_CLOSE = Duration.ofMinutes(10);
 
     private final Self self;
     private final Results results;
@@ -185,7 +188,11 @@ public final class Validator {
     private boolean beat() {
         long backlogNs =
                 runs.values().stream().mapToLong(AuctionRun::backlogNs).max().orElse(0);
-        self.broadcast(new Message.Heartbeat(self.host().wallNs(), self.active(), backlogNs));
+        long soonNs = self.host().wallNs() + REST_UNTIL_CLOSE.toNanos();
+        boolean mayRest = !refilling()
+                && runs.values().stream()
+                        .allMatch(run -> run.auction().listing().closeNs() > soonNs);
+        self.liveness().beat(self.active(), backlogNs, mayRest, self::broadcast);
         retireRuns();
         refill.tick();
         // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.

@@ -28,7 +28,7 @@ public final class NetworkedHost extends VirtualHost {
 
     public static void heartbeat(Self self, int from, long backlogNs) {
         self.liveness().heard(from);
-        self.liveness().heartbeat(from, new Message.Heartbeat(self.host().wallNs(), true, backlogNs));
+        self.liveness().heartbeat(from, new Message.Heartbeat(self.host().wallNs(), true, backlogNs, false));
     }
 
     /** Makes every job take so many times as long. */

@@ -28,7 +28,8 @@ public sealed interface Message
      *
      * @param active whether the sender has finished recovery
      * @param backlogNs how long its oldest job of an opening has waited
+     * @param resting whether the sender has nothing near, and will send these less often
      */
     @Tag(1)
-    record Heartbeat(long wallNs, boolean active, long backlogNs) implements Message {}
+    record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting) implements Message {}
 }

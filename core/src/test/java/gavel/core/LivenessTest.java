@@ -1,0 +1,52 @@
+package gavel.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LivenessTest {
+    private final ManualHost host = new ManualHost();
+    private final Liveness liveness = new Liveness(TestCluster.of(4, 3, 1).cluster(), 1, host);
+
+    @Test
+    void aRestingPeerMayBeSilentForLonger() {
+        hear(2, true, true);
+        hear(3, true, true);
+        hear(4, true, false);
+
+        host.runMs(3_000);
+        assertThat(liveness.living()).containsExactly(1, 2, 3);
+        assertThat(liveness.hasQuorum()).isTrue();
+
+        host.runMs(300);
+        assertThat(liveness.living()).containsExactly(1);
+        assertThat(liveness.hasQuorum()).isFalse();
+    }
+
+    @Test
+    void itRestsUntilSomethingIsNearOrAPeerIsRecovering() {
+        hear(2, true, true);
+        assertThat(beats(5, true)).containsExactly(true, true);
+        assertThat(beats(2, false)).containsExactly(false, false);
+
+        hear(3, false, false);
+        assertThat(beats(2, true)).containsExactly(false, false);
+    }
+
+    private void hear(int validator, boolean active, boolean resting) {
+        liveness.heard(validator);
+        liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), active, 0, resting));
+    }
+
+    /** Whether each heartbeat that so many beats send says that it rests. */
+    private List<Boolean> beats(int count, boolean mayRest) {
+        List<Boolean> sent = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            liveness.beat(true, 0, mayRest, message -> sent.add(((Message.Heartbeat) message).resting()));
+        }
+        return sent;
+    }
+}
