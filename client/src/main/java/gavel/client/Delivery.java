@@ -71,6 +71,7 @@ final class Delivery {
 
     private long timerDueNs;
     private int pauses;
+    private int backOffs;
     private int scoutings;
     private int ownDelays;
 
@@ -95,7 +96,7 @@ final class Delivery {
         Optional<Link> chosen = links.choose(asked());
         if (chosen.isEmpty()) {
             tried = ValidatorSet.NONE;
-            pause(0);
+            pause();
             return;
         }
         Link link = chosen.get();
@@ -308,7 +309,7 @@ final class Delivery {
             tried = tried.with(attempt.validator());
             attempt();
         } else if (!isOver()) {
-            pause(retryAfterMs * MS);
+            backOff(retryAfterMs * MS);
             if (!examined) {
                 examined = true;
                 examine(open, _ -> isOver());
@@ -329,15 +330,29 @@ final class Delivery {
             return;
         }
         if (reputation.shunned().size() > bidding.cluster().quorum() && tried.size() >= WITNESSES_OF_CLOSE) {
-            pause(0);
+            pause();
         } else {
             attempt();
         }
     }
 
-    private void pause(long hintNs) {
-        long longestNs = Math.min(LONGEST_PAUSE_NS, Math.max(hintNs, SHORTEST_PAUSE_NS << Math.min(pauses++, 5)));
-        schedule(bolder(ThreadLocalRandom.current().nextLong(longestNs / 2, longestNs)), this::attempt);
+    private void pause() {
+        long pauseNs = Math.min(LONGEST_PAUSE_NS, SHORTEST_PAUSE_NS << Math.min(pauses++, 5));
+        schedule(bolder(jittered(pauseNs)), this::attempt);
+    }
+
+    /**
+     * Past capacity the refused pile up, and refusing them all again and again would take the validators from their
+     * work. So each wait is twice the last, and only the first is cut very short by the close.
+     */
+    private void backOff(long hintNs) {
+        long waitNs = Math.clamp(hintNs, SHORTEST_PAUSE_NS, LONGEST_PAUSE_NS) << Math.min(backOffs, 5);
+        long boundNs = backOffs++ == 0 ? bolder(waitNs) : Math.max(LONGEST_PAUSE_NS, bidding.untilCloseNs() / 2);
+        schedule(jittered(Math.min(waitNs, boundNs)), this::attempt);
+    }
+
+    private static long jittered(long mostNs) {
+        return ThreadLocalRandom.current().nextLong(mostNs / 2, mostNs);
     }
 
     private void schedule(long delayNs, Runnable action) {
