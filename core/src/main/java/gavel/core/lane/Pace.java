@@ -41,7 +41,8 @@ final class Pace {
 
     long beatNs() {
         long leftNs = closeNs - host.wallNs();
-        long beatNs = leftNs > NEAR_NS ? 2 * FASTEST_NS : FASTEST_NS;
+        // One core cannot keep the fastest beat in a rush, and trying makes the waits longer.
+        long beatNs = leftNs > NEAR_NS || host.workers() == 1 ? 2 * FASTEST_NS : FASTEST_NS;
         while (leftNs > SPRINT_NS && beatNs < voteNs * lanes * PARTS) {
             beatNs *= 2;
         }
