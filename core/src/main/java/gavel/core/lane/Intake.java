@@ -23,7 +23,7 @@ final class Intake {
      */
     enum Kind {
         ORDINARY(Host.Priority.URGENT, 256, 4, 1, Limits.WAITING_ENTRIES),
-        BULK(Host.Priority.NORMAL, 512, 1, 1, Limits.WAITING_IN_BULK),
+        BULK(Host.Priority.NORMAL, 256, 3, 1, Limits.WAITING_IN_BULK),
         /** From connections that have lately sent mostly forgeries. */
         SUSPECT(Host.Priority.BACKGROUND, 64, 1, 6, 63);
 

@@ -40,7 +40,7 @@ final class Lookout {
     }
 
     private boolean look() {
-        silentLooks = isSilent() ? Math.min(silentLooks + 1, LOOKS_TO_BE_SURE) : 0;
+        silentLooks = lane.hasClients() && isSilent() ? Math.min(silentLooks + 1, LOOKS_TO_BE_SURE) : 0;
         if (silentLooks == LOOKS_TO_BE_SURE) {
             lane.release();
         }

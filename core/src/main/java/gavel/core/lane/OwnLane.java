@@ -32,8 +32,13 @@ final class OwnLane {
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
     private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
 
-    /** What bulk senders may add to one round of all the lanes, which every voter must take in before it votes. */
-    private static final int BULK_PER_ROUND = 4096;
+    /** What bulk senders may add to a batch while rounds are quick. Every voter must take it in before it votes. */
+    private static final int MOST_BULK = BatchHeader.MAX_ENTRIES / 2;
+
+    private static final long QUICK_ROUND_NS = Duration.ofMillis(70).toNanos();
+
+    /** So much bulk pays for a round of its own, and does not wait for the beat. */
+    private static final int BULK_WORTH_A_ROUND = 128;
 
     /** One of a client's requests, which is answered only when all of it has been through a batch. */
     private static final int LEAST_BULK = 256;
@@ -68,6 +73,7 @@ final class OwnLane {
     private long lastRoundNs;
     private boolean timerSet;
     private int taken;
+    private int bulkInLastBatch;
 
     OwnLane(Self self, Replica replica, Book book, Pace pace) {
         this.book = book;
@@ -109,21 +115,22 @@ final class OwnLane {
 
     /** Starts the next round, if there is something to carry and the last one has ended. */
     void advance() {
-        if (voting != null || timerSet || !hasWork()) {
+        if (voting != null || !hasWork()) {
             return;
         }
-        long earlyNs = certified == null ? 0 : pace.untilNextNs(certified.startNs());
+        boolean atOnce = Math.max(bulk.size(), bulkInLastBatch) >= BULK_WORTH_A_ROUND;
+        long earlyNs = certified == null || atOnce ? 0 : pace.untilNextNs(certified.startNs());
         if (earlyNs <= 0) {
             propose();
-            return;
+        } else if (!timerSet) {
+            timerSet = true;
+            self.host().after(Duration.ofNanos(earlyNs), () -> {
+                timerSet = false;
+                if (voting == null && hasWork()) {
+                    propose();
+                }
+            });
         }
-        timerSet = true;
-        self.host().after(Duration.ofNanos(earlyNs), () -> {
-            timerSet = false;
-            if (hasWork()) {
-                propose();
-            }
-        });
     }
 
     void onVote(int sender, LaneMessage.Voted voted) {
@@ -203,9 +210,10 @@ final class OwnLane {
         }
     }
 
-    /** Whether the newest entry has a request that waits for its answer. */
+    /** Whether the newest entry has a request that waits for its answer, and could still go to another validator. */
     boolean hasClients() {
-        return !unanswered.isEmpty()
+        return !awaitsCut
+                && !unanswered.isEmpty()
                 && !unanswered.lastEntry().getValue().seats().isEmpty();
     }
 
@@ -229,7 +237,8 @@ final class OwnLane {
 
     private void propose() {
         List<Waiting> members = new ArrayList<>();
-        int mostInBulk = Math.clamp(BULK_PER_ROUND / self.cluster().size(), LEAST_BULK, BatchHeader.MAX_ENTRIES / 2);
+        int mostInBulk = lastRoundNs < QUICK_ROUND_NS ? MOST_BULK : LEAST_BULK;
+        bulkInLastBatch = Math.min(bulk.size(), mostInBulk);
         move(ordinary, members, BatchHeader.MAX_ENTRIES - Math.min(bulk.size(), mostInBulk));
         move(bulk, members, mostInBulk);
         Entries entries = Entries.concat(members.stream().map(Waiting::entry).toList());
