@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * proposed   -> collecting   one of them lied
  * proposed   -> proposed     one of them is slow, and a spare has shared and confirmed before it
  * </pre>
+ *
+ * <p>Liars could take turns at withholding their confirmation, and have it combine for ever. So it hears only those
+ * whom it has asked, and a member that was replaced is asked again only after all who were replaced less often.
  */
 final class Attempt {
     private final ChunkState state;
@@ -49,9 +52,10 @@ final class Attempt {
     private final Consumer<ChunkState> review;
     private final Map<Integer, Shared> shares = new HashMap<>();
     private final Map<Integer, Confirm> confirmations = new HashMap<>();
+    private final Map<Integer, Integer> timesReplaced = new HashMap<>();
     private @Nullable Proposal proposal;
     private Canvass canvass;
-    /** Each proposal waits longer, since replacing a member repeats a round, and liars could take turns at stalling. */
+    /** Each proposal waits longer, so that in the end no honest member is replaced. */
     private int proposals;
 
     private boolean proved;
@@ -72,12 +76,15 @@ final class Attempt {
     }
 
     void onShared(int sender, Shared shared) {
-        shares.putIfAbsent(sender, shared);
-        step();
+        if (canvass.hasAsked(sender)) {
+            shares.putIfAbsent(sender, shared);
+            step();
+        }
     }
 
     void onConfirm(int sender, Confirm confirm) {
         if (proposal != null
+                && canvass.hasAsked(sender)
                 && confirm.form() == form
                 && confirm.claim().equals(proposal.digest())
                 && confirm.proof().validator() == sender) {
@@ -104,7 +111,8 @@ final class Attempt {
 
     private Canvass canvass(Collection<Integer> members) {
         List<Integer> order = parts.laggards().prefer(state.order, parts.turns().backlogs()).stream()
-                .sorted(Comparator.comparing(validator -> !members.contains(validator)))
+                .sorted(Comparator.<Integer, Boolean>comparing(validator -> !members.contains(validator))
+                        .thenComparingInt(validator -> timesReplaced.getOrDefault(validator, 0)))
                 .toList();
         return new Canvass(
                 parts,
@@ -214,6 +222,14 @@ final class Attempt {
     }
 
     private void beginRound(@Nullable Proposal made) {
+        if (proposal != null && made != null) {
+            proposal.members().keySet().stream()
+                    .filter(member -> !made.members().containsKey(member))
+                    .forEach(member -> {
+                        timesReplaced.merge(member, 1, Integer::sum);
+                        shares.remove(member);
+                    });
+        }
         proposal = made;
         proposals += made == null ? 0 : 1;
         confirmations.clear();

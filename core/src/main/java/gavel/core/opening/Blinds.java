@@ -27,8 +27,9 @@ final class Blinds {
         this.open = Tables.BLINDS.get(self.store(), auction.id());
     }
 
-    /** Takes in the blinds that have been logged since the last call. */
-    void refresh() {
+    /** Takes in the blinds that have been logged since the last call, and says whether there were any. */
+    boolean refresh() {
+        int before = blindedKeys.size();
         for (Blind blind : auction.blinds()) {
             if (!blindedKeys.containsKey(blind.validator())) {
                 Group group = Group.standard();
@@ -42,10 +43,7 @@ final class Blinds {
                 blindedKeys = Map.copyOf(more);
             }
         }
-    }
-
-    int logged() {
-        return blindedKeys.size();
+        return blindedKeys.size() > before;
     }
 
     /** What each admitted validator proves its shares against: Y_j, or Y_j + Z_j. A job may keep it. */

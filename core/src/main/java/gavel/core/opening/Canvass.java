@@ -55,6 +55,10 @@ final class Canvass {
         return answered.size() < needed ? Optional.empty() : Optional.of(answered.subList(0, needed));
     }
 
+    boolean hasAsked(int validator) {
+        return askedNs.containsKey(validator);
+    }
+
     /** Asks whoever now has to be asked, for the first time or again. */
     void advance() {
         long nowNs = parts.nowNs();
@@ -80,7 +84,7 @@ final class Canvass {
                         .filter(validator -> !overdue.contains(validator))
                         .count();
         List<Integer> spares = order.stream()
-                .filter(validator -> !askedNs.containsKey(validator) && open.test(validator))
+                .filter(validator -> !hasAsked(validator) && open.test(validator))
                 .limit(Math.max(0, needed - expected))
                 .toList();
         for (int spare : spares) {

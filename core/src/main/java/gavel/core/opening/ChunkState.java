@@ -58,6 +58,9 @@ final class ChunkState {
     /** When an opener last showed that it was at work on it. */
     long attendedNs = Long.MIN_VALUE;
 
+    /** When one first did. */
+    long firstAttendedNs = Long.MIN_VALUE;
+
     /** A bit for each validator that has done so. */
     long openers;
 
@@ -83,6 +86,7 @@ final class ChunkState {
     /** Each kind of message counts once from each opener, so that one who never finishes cannot keep others off. */
     void attend(int opener, Class<?> kind, long nowNs) {
         if (signs.add(new Sign(opener, kind))) {
+            firstAttendedNs = openers == 0 ? nowNs : firstAttendedNs;
             attendedNs = nowNs;
             openers |= 1L << opener;
         }

@@ -71,10 +71,12 @@ final class Opener {
         int place = rota.place(state);
         int atWork = Math.max(1, Long.bitCount(state.openers & state.ahead & rota.willing()));
         if (place == 0) {
-            return (state.openers & turns.able()) == 0 ? Long.MIN_VALUE : state.attendedNs + patienceNs;
+            return (state.openers & turns.able()) == 0
+                    ? Long.MIN_VALUE
+                    : Math.min(state.attendedNs, turns.unattendedSinceNs(state)) + patienceNs;
         }
         return Math.max(
                 turns.waitingSinceNs(turns.readyNs(state)) + place * patienceNs,
-                turns.waitingSinceNs(state.attendedNs) + atWork * patienceNs);
+                turns.unattendedSinceNs(state) + atWork * patienceNs);
     }
 }

@@ -48,7 +48,7 @@ public final class Opening {
     private static final Duration COMBINED_AFTER = Duration.ofSeconds(2);
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
-    private record Conditions(int blinds, Form form, boolean active, boolean hurried, boolean mayRelease) {}
+    private record Conditions(boolean enoughBlinds, Form form, boolean active, boolean hurried, boolean mayRelease) {}
 
     private final Self self;
     private final Auction auction;
@@ -128,13 +128,13 @@ public final class Opening {
         if (stopped) {
             return;
         }
-        parts.blinds().refresh();
+        boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();
         found.forEach(state -> keeper.load(state, longAgoNs));
         found.forEach(this::review);
         Conditions now = new Conditions(
-                parts.blinds().logged(),
+                parts.blinds().suffice(),
                 parts.blinds().form(),
                 self.active(),
                 parts.turns().hurried(),
@@ -142,6 +142,9 @@ public final class Opening {
         if (!now.equals(conditions)) {
             conditions = now;
             parts.turns().restart();
+            reviewInbox();
+        } else if (moreBlinds) {
+            // This restarts no wait, or each liar could do so with a late blind.
             reviewInbox();
         }
         opener.advance();

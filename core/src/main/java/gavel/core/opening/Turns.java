@@ -131,6 +131,12 @@ final class Turns {
         return Math.clamp(backloggedNs, beganNs, beganNs + MAX_PATIENCE_NS);
     }
 
+    /** The same for the wait since an opener was last at work. All of a chunk's openers together have one such limit. */
+    long unattendedSinceNs(ChunkState state) {
+        long latestNs = Math.max(state.firstAttendedNs, readyNs(state)) + MAX_PATIENCE_NS;
+        return Math.min(waitingSinceNs(state.attendedNs), latestNs);
+    }
+
     /** Starts every chunk's clock again, because what can be done has changed. */
     void restart() {
         sinceNs = self.host().monotonicNs();

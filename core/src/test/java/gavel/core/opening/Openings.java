@@ -210,7 +210,7 @@ final class Openings {
         }
     }
 
-    private void log(Command command) {
+    void log(Command command) {
         ledger.apply(List.of(command));
         living().forEach(member -> member.host.after(delay(), member.opening::advance));
     }
