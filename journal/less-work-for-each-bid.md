@@ -53,7 +53,7 @@ Reasoned about and not built:
 | check proofs only before the release, since a blinded share of anything is harmless until then | nothing | the check is only moved, onto the path to results |
 | members with consecutive numbers, whose coefficients are integers | 6 µs | the members could no longer be the responsive ones |
 | tables of each u before the unlock, for a faster z·u | about 0.1 s | more arithmetic in all |
-| 64-bit secret weights for the keys | about 6 µs | one security level everywhere is easier to trust |
+| send each key with its square root, to spare witnesses the decoding | 3 µs | twice the bytes |
 
 ## Choosing the 14
 
@@ -81,5 +81,10 @@ clock for at most 5 s.
   is true for a validator that comes back. It is false for the end of a lane that went quiet, and for an opener that is
   merely behind, and the wait was a whole patience. In three of five runs on one-core machines the unlock came 5 s after the cut with
   everyone idle, which fits this, though the stuck chunk was not traced. The wait is now 400 ms, and lanes' ends have none (f5711f5).
+- That 64-bit secret weights would halve a witness's sum. Built and timed, it went from 0.68 to 0.53 µs, because the
+  kernel gives each lane a window of the weights, and shorter weights only narrow the windows. That is not worth a
+  second security level, and it was not kept.
+- That one list of slow validators would serve both steps. On 4-core machines about a fifth of the checks of keys were
+  made by spares, who had not prepared and so did nearly three times the work. Witnesses now start with a clean list.
 - That computing keys should go ahead of checking others'. Witnesses then answered only when their own part was done,
   looked slow, and were replaced by spares that had not prepared.

@@ -49,6 +49,7 @@ final class Attempt {
     private final Form form;
     private final Parts parts;
     private final Self self;
+    private final Laggards laggards;
     private final Consumer<ChunkState> review;
     private final Map<Integer, Shared> shares = new HashMap<>();
     private final Map<Integer, Confirm> confirmations = new HashMap<>();
@@ -61,9 +62,10 @@ final class Attempt {
     private boolean proved;
 
     /** It does nothing until {@link #step} is called. */
-    Attempt(Parts parts, ChunkState state, Consumer<ChunkState> review) {
+    Attempt(Parts parts, Laggards laggards, ChunkState state, Consumer<ChunkState> review) {
         this.parts = parts;
         this.self = parts.self();
+        this.laggards = laggards;
         this.state = state;
         this.form = parts.blinds().form();
         this.review = review;
@@ -110,12 +112,13 @@ final class Attempt {
     }
 
     private Canvass canvass(Collection<Integer> members) {
-        List<Integer> order = parts.laggards().prefer(state.order, parts.turns().backlogs()).stream()
+        List<Integer> order = laggards.prefer(state.order, parts.turns().backlogs()).stream()
                 .sorted(Comparator.<Integer, Boolean>comparing(validator -> !members.contains(validator))
                         .thenComparingInt(validator -> timesReplaced.getOrDefault(validator, 0)))
                 .toList();
         return new Canvass(
                 parts,
+                laggards,
                 order,
                 self.cluster().quorum(),
                 1 + proposals,

@@ -26,6 +26,7 @@ final class Canvass {
     record Question(IntPredicate eligible, IntConsumer ask, IntPredicate answered) {}
 
     private final Parts parts;
+    private final Laggards laggards;
     private final List<Integer> order;
     private final int needed;
     private final int leniency;
@@ -39,8 +40,9 @@ final class Canvass {
     private long retryNs;
 
     /** It asks nobody until {@link #advance} is called. {@code leniency} multiplies every wait. */
-    Canvass(Parts parts, List<Integer> order, int needed, int leniency, Question question) {
+    Canvass(Parts parts, Laggards laggards, List<Integer> order, int needed, int leniency, Question question) {
         this.parts = parts;
+        this.laggards = laggards;
         this.order = order;
         this.needed = needed;
         this.leniency = leniency;
@@ -116,7 +118,7 @@ final class Canvass {
             boolean slow = nowNs - sinceNs > comparedNs || nowNs - turns.waitingSinceNs(sinceNs) > factor * patienceNs;
             boolean behind = backlogs.isOverloaded(validator) && nowNs - sinceNs > leniency * turns.retryNs() / 2;
             if ((slow || behind) && overdue.add(validator) && !behind && usualNs != NEVER) {
-                parts.laggards().add(validator);
+                laggards.add(validator);
             }
         }
     }

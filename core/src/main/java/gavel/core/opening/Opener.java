@@ -19,11 +19,13 @@ final class Opener {
     private static final int BUSY_PATIENCE = 4;
 
     private final Parts parts;
+    private final Laggards laggards;
     private final Consumer<ChunkState> review;
     private final Map<ChunkId, Attempt> attempts = new LinkedHashMap<>();
 
     Opener(Parts parts, Consumer<ChunkState> review) {
         this.parts = parts;
+        this.laggards = new Laggards(parts.self());
         this.review = review;
     }
 
@@ -53,8 +55,8 @@ final class Opener {
         due.sort(Comparator.comparingInt(state -> rota.place(state)));
         for (ChunkState state : due) {
             if (attempts.size() < (rota.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
-                parts.laggards().takeOver(state, rota);
-                Attempt attempt = new Attempt(parts, state, review);
+                laggards.takeOver(state, rota);
+                Attempt attempt = new Attempt(parts, laggards, state, review);
                 attempts.put(state.id, attempt);
                 attempt.step();
             }

@@ -83,16 +83,8 @@ public final class Opening {
         Inbox inbox = new Inbox(
                 self.cluster().size(),
                 message -> message.form() == Form.BLINDED || blinds.open().isPresent());
-        parts = new Parts(
-                self,
-                auction.id(),
-                blinds,
-                new Gate(self, key, auction, blinds),
-                turns,
-                new Laggards(self),
-                jobs,
-                inbox,
-                chunks);
+        parts = new Parts(self, auction.id(), blinds, new Gate(self, key, auction, blinds), turns, jobs, inbox, chunks);
+
         sharer = new Sharer(parts, this::review);
         keeper = new Keeper(parts, this::progress);
         opener = new Opener(parts, this::review);

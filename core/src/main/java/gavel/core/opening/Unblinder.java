@@ -81,7 +81,7 @@ final class Unblinder {
                 .sorted(Comparator.comparingInt(state -> rota.place(state)))
                 .toList();
         for (int i = 0; i < due.size() && !parts.jobs().busy(); i++) {
-            parts.laggards().takeOver(due.get(i), rota);
+            witnesses.laggards().takeOver(due.get(i), rota);
             queue(due.get(i), rota.place(due.get(i)));
         }
     }

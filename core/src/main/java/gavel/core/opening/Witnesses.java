@@ -42,7 +42,8 @@ final class Witnesses {
             this.cents = cents;
             this.canvass = new Canvass(
                     parts,
-                    parts.laggards().prefer(state.order, parts.turns().backlogs()),
+                    laggards,
+                    laggards.prefer(state.order, parts.turns().backlogs()),
                     self.cluster().overlap(),
                     1,
                     new Canvass.Question(_ -> true, witness -> self.send(witness, keys), signatures::containsKey));
@@ -51,11 +52,18 @@ final class Witnesses {
 
     private final Parts parts;
     private final Self self;
+    private final Laggards laggards;
     private final Map<ChunkId, Hearing> hearings = new LinkedHashMap<>();
 
     Witnesses(Parts parts) {
         this.parts = parts;
         this.self = parts.self();
+        // Slowness during the rush is forgotten, because a spare witness has not prepared and does twice the work.
+        this.laggards = new Laggards(self);
+    }
+
+    Laggards laggards() {
+        return laggards;
     }
 
     /** This validator's signature on amounts that it knows to be right. Any thread may call it. */
