@@ -3,6 +3,7 @@ package gavel.node.warm;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,10 +28,12 @@ final class HeapReserve {
         flags.setVMOption("MaxHeapFreeRatio", "100");
         Runtime jvm = Runtime.getRuntime();
         long wantedBytes = Math.min(MOST_BYTES, jvm.maxMemory() / 5 * 4);
-        List<byte[]> pieces = new ArrayList<>();
+        // Held softly, so that a validator which needs the room meanwhile gets it, and does not run out of memory.
+        List<SoftReference<byte[]>> pieces = new ArrayList<>();
         try {
-            while (jvm.totalMemory() - jvm.freeMemory() + PIECE_BYTES < wantedBytes) {
-                pieces.add(new byte[PIECE_BYTES]);
+            while (pieces.size() < wantedBytes / PIECE_BYTES
+                    && jvm.totalMemory() - jvm.freeMemory() + PIECE_BYTES < wantedBytes) {
+                pieces.add(new SoftReference<>(new byte[PIECE_BYTES]));
                 between.run();
             }
         } finally {
