@@ -201,6 +201,38 @@ class AgreementTest {
     }
 
     @Test
+    void anInheritedBodySurvivesAPowerCutOfAllWhoHadIt() {
+        Propose proposal = proposal(1, order());
+        LogMemory inherited = memory(lock(1, proposal), proposal.body());
+        net.lose = _ -> true;
+        net.log(21)
+                .adopt(List.of(inherited), () -> net.node(21, 0).self().store().afterSync(() -> {}));
+        net.runMs(1);
+        net.kill(21, 0);
+        net.start(21);
+        assertThat(net.log(21).memory().lockedBody()).isEqualTo(proposal.body());
+    }
+
+    @Test
+    void aLockBindsOnlyOnceItsOwnBodyHasCome() {
+        Propose proposal = proposal(1, order());
+        Body other = new Body(List.of(market.order(Market.enrol("other", 97))));
+        net.lose = _ -> true;
+        show(net.log(21), 20, lock(1, proposal));
+        net.log(21).onMessage(new Peer(20, 0), new LogMessage.FetchedBody(other));
+        net.runMs(10);
+        assertThat(net.log(21).state().lock()).isEmpty();
+        assertThat(votesOf(21)).isEmpty();
+        net.log(21)
+                .onMessage(
+                        new Peer(20, 0),
+                        new LogMessage.FetchedBody(proposal.body().orElseThrow()));
+        net.runMs(10);
+        assertThat(net.log(21).state().lock()).contains(lock(1, proposal));
+        assertThat(votesOf(21)).extracting(Voted::phase).containsOnly(Phase.COMMIT);
+    }
+
+    @Test
     void aTrueLockWhoseBodyNobodyHasDoesNotStopTheLog() {
         Lock lost = lock(1, proposal(1, market.order(Market.enrol("lost", 99))));
         net.logs().forEach(log -> show(log, 20, lost));
