@@ -45,6 +45,7 @@ final class Unblinder {
     private final Parts parts;
     private final Self self;
     private final Witnesses witnesses;
+    private final Believer believer;
     private final Consumer<ChunkState> onProgress;
     private long arrivedNs = Long.MIN_VALUE;
 
@@ -55,6 +56,7 @@ final class Unblinder {
         this.parts = parts;
         this.self = parts.self();
         this.witnesses = witnesses;
+        this.believer = new Believer(parts, this::progress);
         this.onProgress = onProgress;
     }
 
@@ -92,7 +94,7 @@ final class Unblinder {
             parts.inbox().take(sender, state.id, Unsealed.class);
         } else if (parts.inbox().peek(sender, state.id, Unsealed.class).isPresent()) {
             arrivedNs = parts.nowNs();
-            parts.jobs().add(Step.SIGNATURES, sender, state.id, () -> believe(state, sender));
+            believer.add(state, sender);
         }
         if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
             arrivedNs = state.locked == null ? arrivedNs : parts.nowNs();
@@ -173,24 +175,6 @@ final class Unblinder {
         return unblinding.gives(keys, blind) ? Optional.of(unblinded(state, bodies, keys)) : Optional.empty();
     }
 
-    private Optional<Job<?>> believe(ChunkState state, int sender) {
-        if (state.locked == null || state.accepting) {
-            return Optional.empty();
-        }
-        return parts.inbox().take(sender, state.id, Unsealed.class).flatMap(unsealed -> {
-            state.accepting = true;
-            return Jobs.job(
-                    () -> Optional.of(unsealed.cents().amounts())
-                            .filter(amounts -> amounts.length == state.source.size() && witnesses.vouchFor(unsealed)),
-                    amounts -> {
-                        if (amounts.isEmpty()) {
-                            parts.turns().caught(sender);
-                        }
-                        finish(state, amounts);
-                    });
-        });
-    }
-
     private Unblinded unblinded(ChunkState state, Bodies bodies, Elements keys) {
         long[] amounts = bodies.amounts(keys);
         return new Unblinded(keys, amounts, witnesses.endorse(state.id, amounts));
@@ -203,6 +187,10 @@ final class Unblinder {
     private void finish(ChunkState state, Optional<long[]> amounts) {
         state.accepting = false;
         amounts.ifPresent(cents -> parts.chunks().open(state, cents));
+        progress(state);
+    }
+
+    private void progress(ChunkState state) {
         if (parts.chunks().halfOpen()) {
             halfNs = Math.min(halfNs, parts.nowNs());
         }

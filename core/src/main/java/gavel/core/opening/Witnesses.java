@@ -71,13 +71,6 @@ final class Witnesses {
         return self.identity().sign(statement(chunk, Cents.of(amounts)));
     }
 
-    /** Whether enough witnesses signed these amounts. Any thread may call it. */
-    boolean vouchFor(Unsealed unsealed) {
-        Digest statement = statement(unsealed.chunk(), unsealed.cents());
-        return Endorsement.suffice(
-                self.cluster(), statement, unsealed.witnesses(), self.cluster().overlap());
-    }
-
     /** Has keys that were computed here checked, and then sends their amounts to everyone. */
     void call(ChunkState state, Elements keys, long[] amounts, Signature own) {
         Hearing hearing = new Hearing(state, new Keys(parts.auction(), state.id, keys), Cents.of(amounts));

@@ -32,7 +32,9 @@ public record Testimony(Openable openable, Fold.Sums sums, List<Endorsement> end
         Claim claim = combination.claim();
         Digest statement = statement(auction, shard, combination.chunk(), claim.digest(), openable, sums);
         return claim.elements().size() == openable.count()
-                && Endorsement.suffice(cluster, statement, endorsements, cluster.quorum())
+                && Endorsement.sufficient(
+                                cluster, List.of(new Endorsement.Endorsed(statement, endorsements)), cluster.quorum())
+                        .get(0)
                 && sums.provesCombination(cluster.key(), claim.key(), combination.proofs(), shareKeys);
     }
 }

@@ -1,0 +1,88 @@
+package gavel.core.opening;
+
+import gavel.core.Self;
+import gavel.core.message.OpeningMessage.Unsealed;
+import gavel.core.opening.Jobs.Job;
+import gavel.core.opening.Jobs.Step;
+import gavel.protocol.opening.Endorsement;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Takes amounts on the word of their {@link Witnesses}. One job runs at a time, and verifies the signatures on all that
+ * came while it waited.
+ */
+final class Believer {
+    private static final int CHUNKS_PER_JOB = 128;
+
+    private record Pending(ChunkState state, int sender) {}
+
+    private record Task() {}
+
+    private final Parts parts;
+    private final Self self;
+    private final Consumer<ChunkState> onOpen;
+    /** The messages stay in the inbox, which bounds them. */
+    private final SequencedSet<Pending> pending = new LinkedHashSet<>();
+
+    Believer(Parts parts, Consumer<ChunkState> onOpen) {
+        this.parts = parts;
+        this.self = parts.self();
+        this.onOpen = onOpen;
+    }
+
+    /** Notes that this sender's amounts for a chunk are in the inbox. */
+    void add(ChunkState state, int sender) {
+        pending.add(new Pending(state, sender));
+        queue();
+    }
+
+    private void queue() {
+        parts.jobs().add(Step.SIGNATURES, self.validator(), new Task(), this::verify);
+    }
+
+    private Optional<Job<?>> verify() {
+        Map<Pending, Unsealed> taken = new LinkedHashMap<>();
+        while (!pending.isEmpty() && taken.size() < CHUNKS_PER_JOB) {
+            Pending next = pending.removeFirst();
+            parts.inbox()
+                    .take(next.sender, next.state.id, Unsealed.class)
+                    .filter(_ -> next.state.locked != null && !parts.turns().isLiar(next.sender))
+                    .ifPresent(unsealed -> taken.put(next, unsealed));
+        }
+        if (taken.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Unsealed> all = List.copyOf(taken.values());
+        return Jobs.job(() -> witnessed(all), witnessed -> {
+            List<Pending> senders = List.copyOf(taken.keySet());
+            for (int i = 0; i < all.size(); i++) {
+                conclude(senders.get(i), all.get(i).cents().amounts(), witnessed.get(i));
+            }
+            queue();
+        });
+    }
+
+    private BitSet witnessed(List<Unsealed> all) {
+        List<Endorsement.Endorsed> claims = all.stream()
+                .map(one -> new Endorsement.Endorsed(
+                        one.cents().statement(parts.auction(), self.shard(), one.chunk()), one.witnesses()))
+                .toList();
+        return Endorsement.sufficient(self.cluster(), claims, self.cluster().overlap());
+    }
+
+    private void conclude(Pending from, long[] amounts, boolean witnessed) {
+        if (!witnessed || amounts.length != from.state.source.size()) {
+            parts.turns().caught(from.sender);
+        } else if (from.state.locked != null) {
+            parts.chunks().open(from.state, amounts);
+            onOpen.accept(from.state);
+        }
+    }
+}
