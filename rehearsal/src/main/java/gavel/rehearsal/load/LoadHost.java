@@ -1,5 +1,6 @@
 package gavel.rehearsal.load;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Network;
@@ -17,6 +18,7 @@ import gavel.rehearsal.record.ResultRow;
 import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Workload;
 import gavel.wire.Digest;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class LoadHost implements AutoCloseable {
     /** A second's worth, which keeps an event loop a third busy. Idler loops cost more, as they wake for each bid. */
     private static final int REQUESTS_PER_LOOP = 3_000;
 
+    private static final long HEADROOM_BYTES = 2L << 30;
     private static final long COLLECT_BEFORE_OPENING_MS = 1_500;
     /** Reading the revealed set is heavy, so it waits until other load hosts have had time to see the results. */
     private static final long COURTESY_MS = 3_000;
@@ -105,6 +108,7 @@ public final class LoadHost implements AutoCloseable {
                 clock.sleepUntilMs(day.opensMs() - COLLECT_BEFORE_OPENING_MS);
                 // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
                 System.gc();
+                stopHeapGrowth();
             }
             List<HistoryRow> history = replay.run(day.endsMs());
             List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
@@ -121,6 +125,18 @@ public final class LoadHost implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+    }
+
+    /**
+     * With room to spare, ZGC gives every new object a page that the process has never touched, and the event loops pay
+     * the kernel for it. This is a soft limit: a day that needs more gets it.
+     */
+    private static void stopHeapGrowth() {
+        long usedBytes =
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+        long limitBytes = Math.min(Runtime.getRuntime().maxMemory(), 3 * usedBytes / 2 + HEADROOM_BYTES);
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
     }
 
     /** How many bids fall due in it. */
