@@ -4,6 +4,7 @@ import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Fate;
+import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 final class PracticeMarket implements AutoCloseable {
     private static final int ACCOUNTS = 400;
     private static final int LOTS = 400;
+    private static final int LOTS_READ = 40;
     private static final int CLIENTS = 100;
     private static final Duration BIDDING = Duration.ofSeconds(4);
     private static final Duration LATE = Duration.ofMillis(100);
@@ -99,11 +101,12 @@ final class PracticeMarket implements AutoCloseable {
             var _ = trader.connect(0);
         });
         bid(auction, listing.closeNs(), traders);
+        List<Integer> lots = dice.ints(LOTS_READ, 0, LOTS).boxed().toList();
+        await(Futures.all(traders.stream()
+                .map(trader -> trader.reader().lots(auction, lots))
+                .toList()));
         await(client.reader().result(auction));
-        for (Client trader : traders) {
-            await(trader.reader().lots(auction, List.of(dice.nextInt(LOTS))));
-            trader.close();
-        }
+        traders.forEach(Client::close);
         return acknowledged.getAndSet(0);
     }
 

@@ -44,6 +44,8 @@ public record Crowd(Cluster cluster, int readers, int lotsEach, int connections)
         try (Network network =
                 new Network(cluster, Math.max(1, Runtime.getRuntime().availableProcessors() / 4))) {
             List<Client> clients = connect(network);
+            CrowdPractice.fetch(clients, auction.id());
+            CrowdPractice.verify(cluster, lotsEach);
             SplittableRandom random = new SplittableRandom();
             List<List<Integer>> lots = clients.stream()
                     .map(_ -> random.ints(0, auction.lots())
