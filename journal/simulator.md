@@ -102,8 +102,10 @@ one that binds a validator whom the quorum needs.
 - **A vote in flight past its owner's limit of 32 lanes** was not inherited, and the process still counted as refilled.
   Inheriting it regardless would let a liar fill every returning process's memory. The process now refuses it as before,
   cannot vote in that place either, and reports that it is refilling until it has the cut's batches.
-- **A withdrawal in a stalled tip** freed its deposit in `held`, although the cut could leave it out. Such a batch now
-  holds deposits and frees none. The new test read 0 where 7 was due before the fix.
+- **A withdrawal in a stalled tip** freed its deposit in `held`, although the cut could leave it out. The new test read 0 where 7
+  was due. Our first fix never freed it, and `ReleasesTest` failed: its cluster had stopped just after a replacement's receipt, and
+  both deposits stayed held. The deposit is now freed once a quorum's comparisons of heights show that they hold the tip, which is
+  what a receipt shows too.
 
 ## The sweeps
 

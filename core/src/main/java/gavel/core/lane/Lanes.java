@@ -86,7 +86,7 @@ public final class Lanes {
                 self.host(), self.cluster().size(), auction.get().listing().closeNs());
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, this::file, onFirm);
-        this.stalledTips = new StalledTips(self, replica, this::count);
+        this.stalledTips = new StalledTips(self, replica, this::hold, this::count);
         this.fetcher = new Fetcher(self, replica, checker::advance);
         this.voter = new Voter(self, auction.get().listing(), replica, allowances, pace, open, this::checkIfEnded);
         this.receipts = new ReceiptFinder(self, replica, book);
@@ -138,6 +138,9 @@ public final class Lanes {
     public void onHave(int sender, LaneMessage.Have have) {
         if (allowances.spend(sender, have.heights().size())) {
             fetcher.onHave(sender, have);
+            if (open.getAsBoolean()) {
+                stalledTips.onHave(sender, have);
+            }
         }
     }
 
@@ -278,12 +281,20 @@ public final class Lanes {
         forEachBid(checked, (i, account) -> book.file(checked.slot(i), account, batch.header(), batch.entries(), i));
     }
 
-    /** Holds the deposits of a batch that is not firm, and so can give no receipt from here. It frees none, since the cut may leave its withdrawals out. */
-    private void count(CheckedBatch checked) {
+    /** Holds the deposits of a batch that is not firm, and so can give no receipt from here. */
+    private void hold(CheckedBatch checked) {
         forEachBid(
                 checked,
                 (i, account) ->
                         book.hold(checked.slot(i), account, checked.batch().entries(), i));
+    }
+
+    /** The same, and frees what the batch withdraws or replaces. */
+    private void count(CheckedBatch checked) {
+        forEachBid(
+                checked,
+                (i, account) ->
+                        book.count(checked.slot(i), account, checked.batch().entries(), i));
     }
 
     private void forEachBid(CheckedBatch checked, BidAction action) {

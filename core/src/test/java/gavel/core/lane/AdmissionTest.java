@@ -127,12 +127,34 @@ class AdmissionTest {
     }
 
     @Test
-    void aWithdrawalInAStalledTipFreesNothingUntilItIsCertainToCount() {
+    void aWithdrawalInAStalledTipFreesItsDepositOnceAQuorumHoldsTheTip() {
+        stallOnAWithdrawal();
+        for (int repeat = 0; repeat < 2; repeat++) {
+            sayHeight(3, 2);
+            sayHeight(4, 1);
+        }
+        assertThat(bench.lanes.heldCents(0)).isEqualTo(7);
+        sayHeight(4, 2);
+        assertThat(bench.lanes.heldCents(0)).isZero();
+    }
+
+    private void sayHeight(int peer, int number) {
+        bench.lanes.onHave(peer, new LaneMessage.Have(AUCTION, List.of(new LaneMessage.Height(Bench.LANE, number))));
+    }
+
+    /** Returns the batch above the tip. */
+    private Batch stallOnAWithdrawal() {
         Entries bid = bid(7);
         Batch two = after(certify(first(bid), 5), SEALER.withdrawal(ACCOUNT, 0, slot(bid)));
         Batch three = after(certify(two, 6), Entries.NONE);
         List.of(first(bid), two, three).forEach(bench::propose);
         bench.host.runMs(2_500);
+        return three;
+    }
+
+    @Test
+    void aWithdrawalInAStalledTipFreesNothingUntilItIsCertainToCount() {
+        Batch three = stallOnAWithdrawal();
         assertThat(bench.lanes.heldCents(0)).isEqualTo(7);
 
         bench.lanes.absorb(2, List.of(certify(three, 7)));
