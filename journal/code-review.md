@@ -46,12 +46,12 @@ A search for methods, types and constants that nothing names found none to delet
 a clock and a disk, and now share them. The largest other repeats are the unrolled field arithmetic, command declarations and
 the `equals` of byte values, which we left.
 
+## Mended later
+
+In c16745a: a connection counted against the API's limit only once its TLS handshake was done, replies that a client did not
+read had no shared budget, and two commands that made the same key file at the same instant could both succeed.
+
 ## Left open
 
-- A connection counts against the API's limit only once its TLS handshake is done. Enough bare TCP connections could take the
-  file descriptors that are reserved for the store.
-- Replies that a client does not read have no shared budget.
-- A secret file is checked for absence and then renamed into place, so two commands that make the same key at the same instant
-  could both succeed.
 - Tests on real clusters place their bids in a window of 5 to 25 s. They passed on a crowded machine, and the Java ones in `node`
   and `cli` on two cores, but a long enough stall would fail them.

@@ -51,7 +51,8 @@ user of the library, so the client now goes on trying for 2 s.
   2.1 s. On a large machine the default heap is too big for compressed pointers, so the launcher now fixes their size.
 - A log of class loading showed the main thread in picocli for about half of one bid. picocli's classes are read from the jar
   in spite of the cache, and neither turning off class linking nor turning off verification changed that. So it now describes only the
-  command that was named, while other threads load the event loops and the curve's tables.
+  command that was named, while other threads load the event loops and the curve's tables. Timed alternately, 21 bids each, at a load
+  average of 150 to 175, the median fell from 1.38 to 1.24 s. That machine was too busy to say whether one bid is now under a second.
 - After a handover, `account show` with the old cluster file gave the old balance and no warning. It now names the successor.
 - `bid list` took 7.5 s for 20,000 bids just after settlement, with no progress bar. It has one, and is no faster.
 - Prometheus 2.42 scraped four validators with the manual's certificates, and the right two alerts fired when one was stopped.
