@@ -36,6 +36,16 @@ Reading for the same mistake found two more, neither measured:
 - The first desk read its funds, the clock and the auctions every 2 s, each from seven validators. It now reads them after a
   change and once a minute, and waits for the end as above.
 
+## A day's rows in 80 s
+
+Reading 145 MiB of rows took 80 s at a 20 ms round trip, with the reader and the validators nearly idle. That is 1.8 MB/s, or
+about 32 KiB a round trip: half of HTTP/2's default window, which is when a receiver tops it up. The client did set a 4 MiB
+window for streams and for the connection. But Vert.x applies the second option in its pool, and we dial without one. All
+streams of a connection shared 64 KiB, which is why sixteen at a time had hardly helped.
+
+Through a proxy that adds 10 ms each way, 16 replies of 860 kB came at 1.8 and 1.9 MB/s with the option, and at 80 and 88 MB/s
+with the window set on the connection itself. Results and receipts had the same limit. On the loopback it never showed.
+
 ## Still open
 
 Each open board asks its validator for a status every 2 s and downloads the whole result. A crowd of boards has not been

@@ -22,7 +22,7 @@ Rank order needs no sort of entries. All entries of a batch share a stamp, so so
 The first shard certifies no tally of its own. Each of its processes worked that tally out itself and signs only the
 result, so a one-shard cluster needs one round of votes, not two.
 
-## Measurements
+## The first version
 
 `TallyTiming`, 1.5 million bids, 40,000 accounts, 2,000 lots, the first round in a fresh JVM limited to 4 processors, on
 a shared AMD EPYC with SHA instructions. The machine was busy, and runs of the same code differ by up to 70%. Times in ms.
@@ -48,8 +48,58 @@ What I guessed wrong:
   the loops in the same way and had no cache.
 
 The standings are one thread's 0.4 to 0.6 s: about 200 ms reading entries and 180 ms in the slot table. They run beside
-the opening. If the opening ever ends sooner than that after the close entry, they are next. Every rule is per account,
-so they can be divided by key.
+the opening. If the opening ever ends sooner than that after the close entry, they are next.
+
+## Moving the work before the close
+
+"Beside the opening" was free only while a core was. On the 4-core machines none is, so what counts is processor time
+after the close, and the first version used 1.5 to 2.5 core-seconds and allocated 600 MiB there. I first added a time for
+each step (`CloseTimes`), since the only timeline so far had been read from a trace of messages.
+
+The obvious design is to rank, fund and hash during bidding. Three things stand against it.
+
+- A page begins with its lot's final row count, and the format is released. No page can be hashed before the cut.
+- The past changes. A dead validator's last batch joins the cut with a stamp from any time, a late well-signed copy moves
+  a row, a withdrawal may rank ahead of its bid, and funds are fixed only at the close entry. Each needs an undo, and a
+  trader could force one from the first row on, again and again.
+- The costly parts do not depend on order at all: reading the entries, and the tables of slots and keys.
+
+So I did not build it. `Register` numbers slots and keys as batches become firm, in any order, and never undoes anything.
+The rules then run once, after the close entry, over those numbers, and a killed validator costs them nothing.
+
+One thread's processor time in ms for a standard day, six rounds each in two JVMs, alternately, at a load average of about 100:
+
+| version | during bidding | close entry to hashed pages | after the amounts | allocated after the close | live |
+| --- | --- | --- | --- | --- | --- |
+| first (89c0d49) | 0 | 1,484 to 2,462 | 51 to 244 | 595 to 656 MiB | 275 MiB |
+| with the register | 464 to 892 | 309 to 679 | 54 to 116 | 88 to 98 MiB | 178 MiB |
+
+Pages are no longer kept, only their hashes. They are encoded a second time for the store, after the result.
+
+What I guessed wrong:
+
+- I thought hashing was the cost of a page. With the register alone, the pages took 250 to 270 ms on four threads, no better
+  than before: 700 ns a row, nearly all of it cache misses on slots, names and batch headers. Giving each lot its slot
+  numbers in blocks of 32, and putting names and ranks in flat arrays, brought that to 80 to 140 ms. Fetching a page's rows
+  in short loops on top of that gained nothing that I could measure, and I dropped it.
+- I meant to take the amounts chunk by chunk. Spread over the workers, all of them take 20 to 30 ms, and a page needs
+  amounts from many chunks, so there was little to gain. An unopenable bid is a -1 there, and costs what any other does.
+- Four long hashing jobs held every worker while the opening's last rounds, which wait on one another, stood behind them.
+  They are now jobs of 512 pages in the background, until the amounts are in and nothing else is left.
+- Cold code mattered: 154 ms from the amounts to the statement, against 44 after dry runs on the first bids with made-up
+  amounts (a1eb04d). Once validators held practice auctions at their start, the dry runs saved only about 20 ms, and
+  bae50fa removed them. The reader is cold too, and took 80 to 115 ms over its first result. It now practises while it
+  waits.
+
+On 21 separate 4-core machines at a 20 ms round trip, one whole day (c78f600), in ms after the close at the 21 validators:
+
+| reports | close entry | batches | rows | unlock | amounts | vote | result | a reader |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 29 to 73 | 113 to 154 | 125 to 397 | 457 to 1,168 | 1,077 to 1,106 | 2,891 to 3,005 | 2,967 to 3,122 | 3,039 to 3,125 | 3,160 |
+
+From the amounts to the result is about 70 ms, where it had been 1.1 s. The rows were a quarter of the workers' samples
+in the first 1.2 s, so they still delay the unlock somewhat. A page format with the count at its end would let nearly all of that
+move into bidding, at the price of the undo above.
 
 ## Rows must outlive a crash
 
@@ -73,6 +123,13 @@ Asking any process of a shard would, while one shard is slow, connect each proce
 needed. The 14 honest processes of a shard share at least 7 organisations with the first shard's 14, so a tally can
 cross inside an organisation and be passed on within the first shard. Holders announce and others ask, since with 40
 shards and 20,000 lots the tallies come to about 70 MB, too much to push on every retry.
+
+Two things about that showed only with many shards. The first shard waits for the slowest of 40 tallies, so nearly every
+organisation is late with some shard, and it heard who else had that tally only at the next 200 ms retry. The first shard now
+announces each value at once, and only those who lack it ask. And it decoded and hashed again 800,000 best bids, of
+which 20,000 win. A tally is now two byte arrays, and only a lot's highest bids are decoded. That costs a one-shard cluster
+about 10 ms. I counted the gain and did not measure it. The 70 MB still cross to each process of the first shard. Sending
+amounts first and fetching only the winners would make it 10, for one more round trip and a proof for each winner.
 
 ## Checking the rules
 

@@ -24,7 +24,7 @@ differences mean anything.
   thread holds up every garbage collection. Limiting the threads was what remained.
 - That one beat would cut the cost of a round to a third. It cut a quarter, because of the tables.
 - That reading a day's rows was slow because the requests went one after another. Sixteen at a time took it only from
-  about 120 s to about 80 s at a 20 ms round trip, with the reader nearly idle. The cause is not known.
+  about 120 s to about 80 s at a 20 ms round trip, with the reader nearly idle. The cause was [a flow-control window](readers.md#a-days-rows-in-80-s).
 
 ## Considered and not built
 
