@@ -8,6 +8,7 @@ import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -72,7 +73,7 @@ final class PracticeMarket implements AutoCloseable {
         this.giveWay = giveWay;
     }
 
-    /** The first few accounts have funds for only a bid or two. */
+    /** The first few accounts have funds for only a bid or two. A reader starts waiting for a result that never comes. */
     void enrol() throws InterruptedException, ExecutionException, TimeoutException {
         await(exchange.order(new Instruction.Enrol(IntStream.range(0, ACCOUNTS)
                 .mapToObj(i -> new Instruction.Enrolment(
@@ -84,18 +85,18 @@ final class PracticeMarket implements AutoCloseable {
                         .mapToObj(i ->
                                 new Instruction.Transfer("trader-" + i, new Money((i + 1L) * i * DEPOSIT_CENTS + 1)))
                         .toList())));
+        Digest tomorrow = list("tomorrow", Duration.ofDays(1)).id(cluster);
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            var _ = client.reader().resultFrom(validator, tomorrow);
+        }
     }
 
     /** Holds one auction, from its listing to the reading of its result. Returns how many bids got a receipt. */
     int hold(String name) throws InterruptedException, ExecutionException, TimeoutException {
-        Listing listing = new Listing(
-                name,
-                Times.nowNs() + BIDDING.toNanos(),
-                IntStream.range(0, LOTS)
-                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
-                        .toList());
+        // As monitoring does, over HTTP/1.1.
+        Probe.ask(cluster, 1, 0);
+        Listing listing = list(name, BIDDING);
         Digest auction = listing.id(cluster);
-        await(exchange.list(listing, Collections.nCopies(LOTS, new Money(DEPOSIT_CENTS / 2))));
         List<Client> traders = Stream.generate(network::client).limit(CLIENTS).toList();
         traders.forEach(trader -> {
             var _ = trader.connect(0);
@@ -115,6 +116,18 @@ final class PracticeMarket implements AutoCloseable {
         network.close();
     }
 
+    private Listing list(String name, Duration bidding)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        Listing listing = new Listing(
+                name,
+                Times.nowNs() + bidding.toNanos(),
+                IntStream.range(0, LOTS)
+                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .toList());
+        await(exchange.list(listing, Collections.nCopies(LOTS, new Money(DEPOSIT_CENTS / 2))));
+        return listing;
+    }
+
     private void bid(Digest auction, long closeNs, List<Client> traders) throws InterruptedException {
         List<Bidding> biddings = traders.stream()
                 .map(trader -> trader.bidding(auction, closeNs, 0))
@@ -124,11 +137,12 @@ final class PracticeMarket implements AutoCloseable {
         while (Times.nowNs() < closeNs + LATE.toNanos()) {
             giveWay.run();
             for (int i = 0; i < BIDS_PER_MS && unanswered.get() < MOST_UNANSWERED; i++) {
+                boolean burst = next == sealed.count() && oneIn(4);
                 if (next == sealed.count()) {
-                    sealed = seal(auction);
+                    sealed = seal(auction, burst && oneIn(2) ? List.of(bidders.getLast()) : bidders);
                     next = 0;
                 }
-                int end = oneIn(1_000) ? sealed.count() : next + 1;
+                int end = burst ? sealed.count() : next + 1;
                 send(anyOf(biddings), sealed.slice(next, end));
                 if (oneIn(50)) {
                     send(anyOf(biddings), sealed.only(dice.nextInt(end)));
@@ -139,9 +153,9 @@ final class PracticeMarket implements AutoCloseable {
         }
     }
 
-    private Entries seal(Digest auction) {
+    private Entries seal(Digest auction, List<Sealer.Bidder> from) {
         List<Sealer.Draft> drafts = Stream.generate(() -> new Sealer.Draft(
-                        anyOf(bidders),
+                        anyOf(from),
                         dice.nextInt(LOTS),
                         new Money(10L * dice.nextInt(DEPOSIT_CENTS / 10 + 3)),
                         new Money(DEPOSIT_CENTS),
