@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -310,6 +311,38 @@ class OpeningTest {
             }
             return message;
         });
+    }
+
+    @Test
+    void witnessesSignaturesDoNotCoverOtherAmounts() {
+        lie(message -> message instanceof Unsealed u
+                ? new Unsealed(
+                        u.auction(), u.chunk(), Cents.of(new long[u.cents().amounts().length]), u.witnesses())
+                : message);
+    }
+
+    @Test
+    void testimonyHoldsOnlyForItsOwnVerdictsAuctionShardAndChunk() {
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+        Whole whole = all.sent(Whole.class).stream()
+                .map(sent -> (Whole) sent.message())
+                .filter(one -> one.chunk().lane().equals(Optional.of(Day.FLAWED)))
+                .findFirst()
+                .orElseThrow();
+        Testimony real = whole.testimony().orElseThrow();
+        var moved = new Testimony(new Openable(6, List.of(0, 1, 2, 3)), real.sums(), real.endorsements());
+        Blinds blinds = new Blinds(all.member(1).self, all.auction);
+        blinds.refresh();
+        IntFunction<Element> keys = blinds.shareKeys(Form.BLINDED);
+        Combination right = whole.combination();
+        var elsewhere = new Combination(right.chunk().next(), right.form(), right.claim(), right.proofs());
+
+        assertThat(real.proves(DAY.cluster, DAY.id, 0, right, keys)).isTrue();
+        assertThat(moved.proves(DAY.cluster, DAY.id, 0, right, keys)).isFalse();
+        assertThat(real.proves(DAY.cluster, Digest.ZERO, 0, right, keys)).isFalse();
+        assertThat(real.proves(DAY.cluster, DAY.id, 1, right, keys)).isFalse();
+        assertThat(real.proves(DAY.cluster, DAY.id, 0, elsewhere, keys)).isFalse();
     }
 
     @Test
