@@ -81,3 +81,87 @@ its own. It has four validators and one shard, and is one sequence of crashes; `
 
 Both tests record messages between validators above TLS, which is more than an eavesdropper gets. Clients' requests are
 not recorded, but the bids in them reach that traffic unchanged. The processes run without the Vector API, to start sooner.
+
+# A second review: the changes made for speed
+
+Another model, which wrote none of the code, reviewed the commits from release 1.0.0 (89c0d49) to 8eedcf6. It is a reading, seven
+new tests and 800 simulated days. Again it is no proof, and no cryptographer has seen it. It covers the opening by members and
+witnesses, the word on a lane's signatures, receipts from the cut, the voter, the log's locks and probes, the tally's
+register, the warm-up, the curve kernel, and every test that changed. It leaves out the client's delivery, the HTTP server's
+bounds and the board.
+
+It found no way for 13 validators to open anything early, and none for 6 to lose a bid or make honest validators differ.
+It found three ways for 6 to hold up the result, all new since the release.
+
+## What was wrong
+
+**Two liars could stall every chunk for ever.** An opener counted any confirmation of its proposal, asked for or not. So
+one liar, a member, withheld its confirmation, and another sent one at once. That made 14 answers, and the opener combined
+again with the second liar, who then withheld in turn. No timer ever ran out, so nobody was marked as slow and no honest
+spare was asked. The release had a guard against this, which went when openers stopped asking everyone. The tests had
+liars who withhold, but none who act together. An opener now hears only those whom it has asked, and asks a replaced member last.
+
+**A limit of 5 s could be renewed.** While every quorum has a backlog, up to 5 s of a wait do not count. Six liars can claim
+a backlog, and need only two honest validators with a real one of 150 ms. The limit ran from the last sign of an opener at
+work, and each liar could give such a sign. All of a chunk's openers now share one limit.
+
+**So could the wait itself.** Every blind that reached the log restarted every chunk's clock, and six liars could log theirs
+4.9 s apart. Only the blind that completes a quorum now does.
+
+`StallingTest` has the three, with 6 liars of 21. Before bb19ab0 each was still sealed after 30 s of virtual time. They now
+open within 5, 13 and 8 s.
+
+**The warm-up could end the real validator.** It filled four fifths of the heap with live arrays, in a process that exits
+when memory runs out. In a 400 MB heap, 120 MB allocated beside them did run out. They are now held softly, and the same
+trial passes. That was a trial by hand, and has no test.
+
+**The argument left out the new messages.** It now says how the simulator makes testimony, and when witnesses speak. The
+limit on cache attacks was understated: one fooled witness and 6 liars now convince everyone.
+
+**A replaced bid's deposit stayed held** on a lane that had stopped, from 5d1f5a9. `ReleasesTest` failed on it here, and
+8eedcf6 had just mended it.
+
+## What was tried and held
+
+| attack | why it fails |
+| --- | --- |
+| a share of a U or a ciphertext that came on others' word | a share takes a `Chunk`, which only this validator's own check makes, under labels from this auction's id. Testimony yields `Bodies` and `Fold.Sums`, and neither reaches the key |
+| testimony or amounts moved to another cluster, auction, shard, chunk or claim | the statements hash them all, the cluster through the auction id. Amounts name no claim, and need none: every true W gives the same |
+| a blinded combination passed off as plain | testimony does not name the form, but each proof hashes the share key that it is for |
+| a witness asked before the release | keys and amounts stay unseen in the inbox until the blinds are open here |
+| word on signatures for another batch at that place | it names no digest, but is given and used only for firm batches, which are unique while at most 6 lie |
+| a witness or member on an old or empty disk | it signs only what it has verified since it started. Stored combinations are verified again |
+| a late bid under a vote on the cut | no batch matches that header, since its link is a hash under another name |
+| a cut's certificate and a real one at the same place | the real batch lies past the cut and never becomes firm. A validator that meets the cut's first waits for the cut |
+| a forged certificate in a batch that the voter does not check | the certified header hashes it. The owner's signature does go unchecked, as it always has in a fetched batch |
+| a commit whose lock a returning validator passes over | a commit vote needs lock and body on disk, and of the 13 peers one honest one hands on both |
+| deposing a leader with false echoes | an echo speaks only for its sender, and a change of view still takes 14 wishes |
+| a secret in a variable-time product | the callers pass Lagrange coefficients, released blinds and checking weights. Shares, nonces and sealing use the scanning tables |
+| errors that cancel between a proof's two equations | each has weights of its own. Alone or in a batch, the test is that 8 times the sum is the identity |
+| an identity among the points that share one inversion | it is swapped for 1 first |
+| the practice cluster | it has its own keys, metrics and store in memory, listens on the loopback, and starts only once the real validator is ready |
+
+The release's export and store still verify (`ReleasesTest`), and the audit uses no testimony. `SecrecyTest` and `AllOrNoneTest` pass.
+
+## The tests that changed
+
+| test | verdict |
+| --- | --- |
+| `CandidatesTest`, removed | its check that an inherited body survives a crash was lost, and is back in `AgreementTest`. Its check of inherited commands has no subject now: a body must match a true lock |
+| `OpeningTest` | as strict. Its counts now cover every receiver. The tests of witnesses passed with the check of signatures taken out, so two were added that do not |
+| `MarketTest`, `AgreementTest`, `Eavesdropper`, the liar `BadShares` | stricter |
+| `GroupTest`, `SizeProofTest` | as strict. A size follows the new slice, and the largest product fell from 12 to 9 under the same bound of 13 |
+| `Timeline` | the same for every fault that could be written before |
+| the rest | follow a signature or a name, or only add cases |
+
+## Still open
+
+- Simulated days are too small to reach the 1,024 entries at which a validator gives its word on signatures, so the
+  simulator never takes that path. With the thresholds lowered by hand, seeds 710000 to 710599 took 35,197 batches on others'
+  word, and every invariant held.
+- The simulator's liars act alone, which is why it missed the stalls. Nothing searches for what they could do together.
+- Liars can still cost each chunk six more rounds, and can strip testimony so that receivers check in full. That is
+  bounded, and has not been timed on a whole day against the 30 s.
+- No invariant watches votes on the cut. The simulator checks only the receipts that come of them.
+- The warm-up shares the cores with a real auction until 5 minutes before its close, and ends in one full collection.
+- The timing test of the kernel was read and not run, since the machine was busy.
