@@ -19,7 +19,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /** The entry validator: takes a client's entry past the listing, the cryptography and the funds into its own lane. */
-final class Admission {
+final class Admission implements Intake.Outlet {
     private final Self self;
     private final Supplier<Auction> auction;
     private final Book book;
@@ -51,13 +51,13 @@ final class Admission {
         this.triage = new Triage(self.host());
         this.lookout = new Lookout(self, lane);
         for (Intake.Kind kind : Intake.Kind.values()) {
-            intakes.put(kind, new Intake(self, auction.get().id(), kind, pace, this::admit));
+            intakes.put(kind, new Intake(self, auction.get().id(), kind, pace, this));
         }
     }
 
     void submit(Entries entries, long connection, Consumer<Answers> reply) {
-        Request request = new Request(entries.count(), reply);
         if (!open.getAsBoolean()) {
+            Request request = new Request(entries.count(), reply);
             List<ReceiptFinder.Question> questions = new ArrayList<>();
             for (int i = 0; i < entries.count(); i++) {
                 Digest slot = entries.slot(auction.get().id(), self.shard(), i);
@@ -66,13 +66,19 @@ final class Admission {
             receipts.answer(questions, seat -> seat.refuse(Reason.CLOSED));
             return;
         }
+        Optional<Reason> obstacle = obstacle()
+                .or(() -> intake(Intake.Kind.ORDINARY).isFull() ? Optional.of(Reason.BUSY) : Optional.empty());
+        if (obstacle.isPresent()) {
+            // Past capacity most requests end here, on the thread that the rounds need, so no entry is looked at.
+            reply.accept(Answers.all(entries.count(), Request.refusal(obstacle.get())));
+            return;
+        }
+        Request request = new Request(entries.count(), reply);
         Bidders bidders = auction.get().bidders();
-        Optional<Reason> obstacle = obstacle(false);
         List<Intake.Arrival> arrivals = new ArrayList<>(entries.count());
         for (int i = 0; i < entries.count(); i++) {
             int account = bidders.number(entries.key(i));
-            Optional<Reason> objection =
-                    objection(bidders, account, entries.lot(i)).or(() -> obstacle);
+            Optional<Reason> objection = objection(bidders, account, entries.lot(i));
             if (objection.isPresent()) {
                 request.seat(i).refuse(objection.get());
             } else {
@@ -82,17 +88,11 @@ final class Admission {
         }
         // A request is answered whole, so others' entries in it would wait as long as a suspect's.
         boolean mixed = arrivals.stream().anyMatch(arrival -> arrival.kind() != Intake.Kind.SUSPECT);
-        boolean bulkIsFull = lane.obstacle(true).isPresent();
         for (Intake.Arrival arrival : arrivals) {
-            boolean unwelcome = switch (arrival.kind()) {
-                case ORDINARY -> false;
-                case BULK -> bulkIsFull;
-                case SUSPECT -> bulkIsFull || mixed;
-            };
-            if (unwelcome) {
+            if (mixed && arrival.kind() == Intake.Kind.SUSPECT) {
                 arrival.seat().refuse(Reason.BUSY);
             } else {
-                Objects.requireNonNull(intakes.get(arrival.kind())).add(arrival);
+                intake(arrival.kind()).add(arrival);
             }
         }
         intakes.values().forEach(Intake::advance);
@@ -109,13 +109,26 @@ final class Admission {
         return bidders.shard(account) == self.shard() ? Optional.empty() : Optional.of(Reason.WRONG_SHARD);
     }
 
-    /** Why this process should take no more for now. */
-    private Optional<Reason> obstacle(boolean inBulk) {
-        boolean reachesQuorum = self.liveness().hasQuorum() && !lookout.isCutOff();
-        return reachesQuorum ? lane.obstacle(inBulk) : Optional.of(Reason.NO_QUORUM);
+    private Intake intake(Intake.Kind kind) {
+        return Objects.requireNonNull(intakes.get(kind));
     }
 
-    private void admit(List<Intake.Verdict> verdicts) {
+    /** After the close there is none: each entry is then owed its receipt, or the word that it is late. */
+    @Override
+    public Optional<Reason> obstacle() {
+        if (!open.getAsBoolean()) {
+            return Optional.empty();
+        }
+        return self.liveness().hasQuorum() && !lookout.isCutOff() ? lane.obstacle() : Optional.of(Reason.NO_QUORUM);
+    }
+
+    @Override
+    public boolean isFed(Intake.Kind kind) {
+        return lane.hasBatchWaiting(kind != Intake.Kind.ORDINARY);
+    }
+
+    @Override
+    public void take(List<Intake.Verdict> verdicts) {
         List<ReceiptFinder.Question> repeats = new ArrayList<>();
         for (Intake.Verdict verdict : verdicts) {
             Request.Seat seat = verdict.arrival().seat();
@@ -139,7 +152,7 @@ final class Admission {
     private void admit(Intake.Arrival arrival, Digest slot) {
         boolean inBulk = arrival.kind() != Intake.Kind.ORDINARY;
         Optional<Reason> refusal = open.getAsBoolean()
-                ? obstacle(inBulk).or(() -> book.counts(slot) ? Optional.empty() : overreach(arrival))
+                ? obstacle().or(() -> book.counts(slot) ? Optional.empty() : overreach(arrival))
                 : Optional.of(Reason.CLOSED);
         if (refusal.isPresent()) {
             arrival.seat().refuse(refusal.get());

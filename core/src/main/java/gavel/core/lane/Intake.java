@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One queue of entries that wait for their signatures and proofs to be checked, and the jobs that check them. */
@@ -46,27 +45,42 @@ final class Intake {
 
     record Verdict(Arrival arrival, Digest slot, Optional<Reason> flaw) {}
 
+    /** Where checked entries go. Checking is the dear part, so nothing is checked only to be refused. */
+    interface Outlet {
+        /** Why those that wait should be refused now. */
+        Optional<Reason> obstacle();
+
+        /** Whether it has as many entries of this kind as it can use for the moment. */
+        boolean isFed(Kind kind);
+
+        void take(List<Verdict> verdicts);
+    }
+
     private static final int PAUSES_PER_BEAT = 4;
 
     private final Self self;
     private final Pace pace;
     private final Scrutiny scrutiny;
     private final Kind kind;
-    private final Consumer<List<Verdict>> onChecked;
+    private final Outlet outlet;
     private final Queue<Arrival> waiting = new ArrayDeque<>();
     private int jobs;
     private boolean pausing;
 
-    Intake(Self self, Digest auction, Kind kind, Pace pace, Consumer<List<Verdict>> onChecked) {
+    Intake(Self self, Digest auction, Kind kind, Pace pace, Outlet outlet) {
         this.self = self;
         this.scrutiny = new Scrutiny(self.cluster().key(), auction, self.shard());
         this.kind = kind;
         this.pace = pace;
-        this.onChecked = onChecked;
+        this.outlet = outlet;
+    }
+
+    boolean isFull() {
+        return waiting.size() >= kind.capacity;
     }
 
     void add(Arrival arrival) {
-        if (waiting.size() < kind.capacity) {
+        if (!isFull()) {
             waiting.add(arrival);
         } else {
             arrival.seat().refuse(Reason.BUSY);
@@ -74,6 +88,21 @@ final class Intake {
     }
 
     void advance() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        Optional<Reason> obstacle = outlet.obstacle();
+        if (obstacle.isPresent()) {
+            waiting.forEach(arrival -> arrival.seat().refuse(obstacle.get()));
+            waiting.clear();
+        } else if (outlet.isFed(kind)) {
+            pause();
+        } else {
+            startJobs();
+        }
+    }
+
+    private void startJobs() {
         while (jobs < kind.jobs && (waiting.size() >= kind.entriesPerJob || (!waiting.isEmpty() && !pausing))) {
             List<Arrival> arrivals = new ArrayList<>();
             while (arrivals.size() < kind.entriesPerJob && !waiting.isEmpty()) {
@@ -87,9 +116,13 @@ final class Intake {
         jobs++;
         self.host().work(kind.priority, () -> check(scrutiny, arrivals), verdicts -> {
             jobs--;
-            onChecked.accept(verdicts);
+            outlet.take(verdicts);
             advance();
         });
+        pause();
+    }
+
+    private void pause() {
         if (!pausing) {
             pausing = true;
             self.host().after(Duration.ofNanos(kind.pauses * pace.beatNs() / PAUSES_PER_BEAT), () -> {

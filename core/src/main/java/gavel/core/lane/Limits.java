@@ -14,10 +14,10 @@ public final class Limits {
     public static final int ENTRIES_PER_REQUEST = 512;
 
     /**
-     * Entries that wait for their check, and likewise for a batch, at one entry validator. Two full batches are as
-     * many as it can acknowledge before their clients would rather have been refused.
+     * Entries that wait for their check at one entry validator. With the batch that waits after them, they are as many as
+     * it can acknowledge before their clients would rather have been refused.
      */
-    static final int WAITING_ENTRIES = 2 * BatchHeader.MAX_ENTRIES;
+    static final int WAITING_ENTRIES = BatchHeader.MAX_ENTRIES;
 
     /** The same for bursts, which keep nobody else waiting. */
     static final int WAITING_IN_BULK = 16_384;

@@ -84,12 +84,16 @@ final class OwnLane {
     }
 
     /** Why this lane should take no more for now. */
-    Optional<Reason> obstacle(boolean inBulk) {
+    Optional<Reason> obstacle() {
         if (isStalled()) {
             return Optional.of(self.liveness().hasQuorum() ? Reason.BUSY : Reason.NO_QUORUM);
         }
-        boolean full = inBulk ? bulk.size() >= Limits.WAITING_IN_BULK : ordinary.size() >= Limits.WAITING_ENTRIES;
-        return full || !replica.hasRoom(id, taken + 1) ? Optional.of(Reason.BUSY) : Optional.empty();
+        return replica.hasRoom(id, taken + 1) ? Optional.empty() : Optional.of(Reason.BUSY);
+    }
+
+    /** Whether a full batch already waits. Checks then pause, which is what bounds the queues here. */
+    boolean hasBatchWaiting(boolean inBulk) {
+        return (inBulk ? bulk : ordinary).size() >= BatchHeader.MAX_ENTRIES;
     }
 
     /** Seats a repeat of an entry that is already on its way, if it is. */

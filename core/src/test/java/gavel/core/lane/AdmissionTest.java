@@ -15,13 +15,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.ManualHost;
 import gavel.core.message.LaneMessage;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -200,6 +203,32 @@ class AdmissionTest {
             bench.host.runMs(50);
         }
         assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void pastCapacityEntriesAreRefusedBeforeTheirCheckAndThoseThatWaitAreServed() {
+        Sealer.Draft draft = new Sealer.Draft(ACCOUNT, 0, Money.ZERO, Money.ZERO, Optional.empty());
+        Entries bids = SEALER.bids(Collections.nCopies(6_000, draft), new Random(3));
+        List<Answers> replies = new ArrayList<>();
+        bench.submit(bid(0));
+        for (int i = 0; i < bids.count() / 30; i++) {
+            bench.lanes.submit(bids.slice(30 * i, 30 * i + 30), 100 + i, replies::add);
+            bench.self.liveness().heard(2);
+            bench.host.runMs(1);
+        }
+        byte[] forged = bid(0).bytes();
+        forged[Entries.SIGNATURE_AT + 40] ^= 1;
+        assertRefused(new Entries(forged), Reason.BUSY);
+
+        while (replies.size() < bids.count() / 30) {
+            bench.self.shardPeers().forEach(peer -> bench.self.liveness().heard(peer.validator()));
+            bench.round();
+        }
+        assertThat(replies.stream()
+                        .flatMap(reply -> reply.answers().stream())
+                        .filter(Answers.Acknowledged.class::isInstance)
+                        .count())
+                .isBetween(2L * BatchHeader.MAX_ENTRIES, 5_999L);
     }
 
     @Test

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 
 /** Takes entries, and says what became of them. */
 final class BidRoutes {
-    /** Entries and slots on their way to the core's thread, which has its own bounds on those it has taken. */
-    private static final int MOST_QUEUED = 32_768;
+    /** Entries and slots on their way to the core's thread, which has its own bounds on those it has taken. Votes queue behind them. */
+    private static final int MOST_QUEUED = 8_192;
 
     private static final int RETRY_AFTER_MS = 100;
 
