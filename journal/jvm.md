@@ -39,9 +39,8 @@ The curve kernel is indifferent: in JMH on a busy machine a share took 10.2 µs 
 Compiling later (thresholds about five times higher) was worse. In one noisy run on four validators it saved 5 s of
 compiling and cost 10 s in the code left slow.
 
-The paths of the close still run cold the first time after a start. A practice auction at each start would cure that, for
-roughly the 13 s of compiling above and the auction itself in every process, which a laptop's demo cannot afford. I did not
-build it.
+At first I left the close to run cold, because a practice auction at each start is more than a laptop's demo can afford.
+[Warming up](warm-up.md) came later, for large heaps only, and has the flags' second trial.
 
 ## The incubator warning
 

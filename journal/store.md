@@ -45,3 +45,10 @@ validator before it believes that, since each administrator archives alone.
 Changing the cluster in place needs the old processes running for the handover and stopped for the ceremony, on the same
 ports: two outages, coordinated among 21 organisations. Side by side, it needs none, and the exchange can check that the
 new cluster works before the one step that cannot be undone. The cost is a second pair of ports.
+
+## Its share of the processor
+
+In a profile of 21 validators the store's thread and RocksDB's flushes were 5% of a process, and the flushes alone under 1%. So
+the second copy of each batch is not worth removing. About a third of the thread's time is `fdatasync`. Reusing log files might
+cheapen that, but it changes what a torn tail looks like, and I did not try it. Writes that no sync follows now wait up to 40 ms
+for one. I did not measure that change by itself.

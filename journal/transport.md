@@ -35,3 +35,46 @@ again. One run each, on a busy machine:
 
 Plain TCP would have spent most of the 30 s, and more after a longer partition. A rehearsal's `isolate` drops messages
 above the sockets, so it would never have shown this. The option exists only on Linux; elsewhere the left column applies.
+
+## A storm of handshakes
+
+Vert.x tells of a connection only after its TLS handshake, and does handshakes on the loops that carry receipts. I opened
+2,000 connections at once to a server with one loop, while an earlier client kept asking. Ten storms each, on a busy machine:
+
+| | the earlier client's longest wait | the storm is over after |
+| --- | --- | --- |
+| handshakes as they come | 349 to 512 ms | 0.8 to 1.1 s |
+| 0.5 ms of them in a turn (`Doorway`) | 18 to 72 ms | 0.9 to 1.4 s |
+
+A limit on the rate of accepting would have been simpler. But a client can connect first and say hello later, and a fixed rate
+slows the clients of a dead validator even when the loop is idle. The price is two classes from Vert.x's `impl` package, since
+its transport is the only way to the listening socket. `HttpsServerTest` fails if an upgrade breaks that.
+
+Unread replies are counted where a reply ends, not at the socket, because HTTP/2 holds them above it. A body that all readers
+share counts only as its stream, or a crowd that asks for one listing would look like an attack.
+
+## What did not make a request cheaper
+
+Once the code is [warm](warm-up.md), a bid's request costs 70 to 120 µs of an event loop, about a quarter of it in the kernel.
+Waking a thread is dear on a virtual machine, so I tried to wake less. Two validators for each row in one run, 180,000 bids,
+seconds of CPU:
+
+| | HTTP | peers | core thread |
+| --- | --- | --- | --- |
+| as it is, with two loops | 1.55, 1.53 | 1.38, 1.38 | 2.98, 2.95 |
+| one loop | 1.49, 1.52 | 1.31, 1.36 | 2.93, 2.95 |
+| one loop that sleeps 2 ms after each read | 1.72, 1.69 | 1.44, 1.36 | 2.93, 2.90 |
+| sleeps of 1 ms for HTTP and 0.5 ms for peers | 1.67, 1.63 | 1.55, 1.51 | 2.88, 2.89 |
+
+A sleep is a wake-up too, and at these rates it gathers too little. The machine was overloaded, which batches by itself, so an
+idle one might differ. Taking bids below Vert.x, from Netty's frames, would save about a quarter by the profile. It would be a
+second HTTP server with bounds of its own, and I did not build it.
+
+The codec did gain. Joining each record's from method handles took a batch header from 175 to 41-62 ns to encode and from
+124-194 to 55-83 ns to decode, and a large certificate by a little over a third each way. It adds 40 to 140 ms to a start.
+
+## Idle
+
+An idle validator of 21 used 2.6% of a core even when warm, and woke 185 times a second, nearly always for a heartbeat. With one
+heartbeat a second while no close is near it uses 1.25%, and wakes 55 times. The sender says that it is resting, so the two ends need not
+agree on what is near. A peer that dies at such a time is noticed after 3.2 s in place of 0.8.
