@@ -45,6 +45,7 @@ streams of a connection shared 64 KiB, which is why sixteen at a time had hardly
 
 Through a proxy that adds 10 ms each way, 16 replies of 860 kB came at 1.8 and 1.9 MB/s with the option, and at 80 and 88 MB/s
 with the window set on the connection itself. Results and receipts had the same limit. On the loopback it never showed.
+On separate machines, a load host now has read and checked the whole day about 14 s after the result.
 
 ## Still open
 

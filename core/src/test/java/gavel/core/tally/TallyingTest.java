@@ -75,6 +75,18 @@ class TallyingTest {
     }
 
     @Test
+    void lateProcessesDoNotMakeTheResultWaitForARetry() {
+        Tallies day = new Tallies(3);
+        day.at(1, 1).opened = false;
+        day.at(2, 2).opened = false;
+        day.at(4, 0).opened = false;
+        day.runMs(190);
+        for (int validator = 1; validator <= 4; validator++) {
+            assertThat(day.at(validator, 0).results.published(day.auction.id())).isPresent();
+        }
+    }
+
+    @Test
     void theResultDoesNotWaitForDisksButTheSettlementDoes() {
         Tallies day = new Tallies(1);
         day.running.values().forEach(process -> process.host.diskStalled = true);
