@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * whom it has asked, and a member that was replaced is asked again only after all who were replaced less often.
  */
 final class Attempt {
+    /** Former members answer at once, and beside them anyone who has yet to make its shares would look slow. */
+    private static final int NEWCOMERS_LENIENCY = 4;
+
     private final ChunkState state;
     private final Form form;
     private final Parts parts;
@@ -69,7 +72,7 @@ final class Attempt {
         this.state = state;
         this.form = parts.blinds().form();
         this.review = review;
-        this.canvass = canvass(List.of());
+        this.canvass = canvass(state.formerMembers);
     }
 
     /** Whether its chunk has a combination, or the blinds have opened since it began. */
@@ -121,7 +124,7 @@ final class Attempt {
                 laggards,
                 order,
                 self.cluster().quorum(),
-                1 + proposals,
+                1 + proposals + (state.formerMembers.isEmpty() ? 0 : NEWCOMERS_LENIENCY),
                 new Canvass.Question(validator -> parts.blinds().admit(validator, form), this::ask, this::hasAnswered));
     }
 

@@ -46,6 +46,9 @@ final class ChunkState {
     @Nullable
     Locked locked;
 
+    /** The members of a combination that had a wrong blind. They still have their shares. */
+    List<Integer> formerMembers = List.of();
+
     /** Whether a job that would finish its current stage is running. */
     boolean accepting;
 

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -85,6 +86,7 @@ final class Chunks {
 
     /** Throws away a combination that has a wrong blind in it. */
     void discard(ChunkState state) {
+        state.formerMembers = Objects.requireNonNull(state.locked).combination().members();
         state.held = false;
         state.locked = null;
         locked.remove(state.id);

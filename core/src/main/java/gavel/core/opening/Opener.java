@@ -38,6 +38,7 @@ final class Opener {
         attempts.values().removeIf(Attempt::isOver);
         if (attempts.size() >= MAX_ATTEMPTS
                 || !parts.self().active()
+                || !parts.turns().quorate()
                 || !parts.blinds().suffice()) {
             return;
         }

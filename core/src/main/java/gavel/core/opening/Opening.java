@@ -48,7 +48,8 @@ public final class Opening {
     private static final Duration COMBINED_AFTER = Duration.ofSeconds(2);
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
-    private record Conditions(boolean enoughBlinds, Form form, boolean active, boolean hurried, boolean mayRelease) {}
+    private record Conditions(
+            boolean enoughBlinds, boolean quorate, Form form, boolean active, boolean hurried, boolean mayRelease) {}
 
     private final Self self;
     private final Auction auction;
@@ -127,6 +128,7 @@ public final class Opening {
         found.forEach(this::review);
         Conditions now = new Conditions(
                 parts.blinds().suffice(),
+                parts.turns().quorate(),
                 parts.blinds().form(),
                 self.active(),
                 parts.turns().hurried(),

@@ -74,6 +74,11 @@ final class Turns {
         return able & ~liars;
     }
 
+    /** Without a quorum no opener can finish, and taking over from one would only pile up work for its return. */
+    boolean quorate() {
+        return Long.bitCount(able()) >= self.cluster().quorum();
+    }
+
     Backlogs backlogs() {
         Backlogs backlogs = new Backlogs(self, able());
         if (backlogs.areGeneral()) {

@@ -112,6 +112,19 @@ class OpeningTest {
     }
 
     @Test
+    void openersDoNotPileUpWhileThereIsNoQuorum() {
+        all.runToClose();
+        all.crash(5, 6, 7);
+        all.agenda.runFor(ofSeconds(1));
+        all.traffic.clear();
+        all.logCut();
+        all.assertSealedAfter(ofSeconds(10));
+        all.member(5).start();
+        all.assertOpensWithin(ofSeconds(1));
+        assertThat(onceForEachSender(Proved.class)).hasSize(3);
+    }
+
+    @Test
     void fallsSilentWhenDone() {
         all.close();
         all.assertOpensWithin(ofSeconds(1));
