@@ -9,7 +9,7 @@ of it. Seven of every 21 shares were made and thrown away, and one answer was ch
 ## Who must do what
 
 Each step was asked one question: how many validators does it take? The figures are µs for each bid over the whole
-cluster, sums of the benchmark's steps as they stood before [the kernel got cheaper](cheaper-arithmetic.md).
+cluster, sums of the benchmark's steps as they stood before [the kernel got cheaper](curve-kernel.md).
 
 | step | why so many | before | after |
 | --- | --- | --- | --- |
@@ -75,6 +75,31 @@ So heartbeats now carry the age of the sender's oldest job (083f522). One far ab
 turns as opener. While every quorum has a backlog, no wait counts. A liar can shed its own work that way, or stop the
 clock for at most 5 s.
 
+An independent review then found three ways for liars to stall these rules past 30 s, each with a failing test
+(`StallingTest`, bb19ab0). Two members could confirm unasked in each other's place, so that an opener combined for ever.
+Six could each renew the 5 s, with one request or one late blind. Simulated days had shown none of them.
+
+## What it gave
+
+The whole day on 21 separate 4-core machines, one run each. The kernel, the tally and the process got faster in the same
+hours, so only part of the gain is this work's. Times are seconds after the close.
+
+| | unlock | amounts | result at a validator |
+| --- | --- | --- | --- |
+| before | 3.0 | 4.2 | 5.3 |
+| members and witnesses (c78f600) | 1.09 | 2.98 | 3.05 |
+| two later runs, as the changes above came in | 1.00, 0.86 | 2.59, 2.40 | 2.68, 2.49 |
+
+The step from the unlock to the amounts is the longest, and no faster than before in these runs, although it has half the
+arithmetic. That is not explained; the earlier figure is from other machines. The cores are about 85% busy throughout it,
+at about three times the benchmark's cost. Of the workers' time, checking keys is 44%, computing them 32%, and the
+witnesses' signatures were 12% until many chunks' were verified together. The aim of 1 s needs another scheme.
+
+A wrong blind costs more than it did. Nearly every chunk is combined again, and now about two of its members are new and
+must first check and share it. By the benchmark that is about 95 µs a bid after the unlock, against 16 on a calm day. So
+the whole day with three wrong blinds should take about 9 s on those machines, and miss its target of 5. The cure is a
+blind that can be verified when it is logged, which would change a released format.
+
 ## Wrong guesses
 
 - That a chunk found 2 s after its last bid has a combination somewhere, so its opener should first wait for a copy. It
@@ -86,5 +111,7 @@ clock for at most 5 s.
   second security level, and it was not kept.
 - That one list of slow validators would serve both steps. On 4-core machines about a fifth of the checks of keys were
   made by spares, who had not prepared and so did nearly three times the work. Witnesses now start with a clean list.
+- That slowness can always be judged against the first half of the answers. When a chunk is combined again, former
+  members answer from memory, every newcomer looked slow, and about twice the needed shares were made.
 - That computing keys should go ahead of checking others'. Witnesses then answered only when their own part was done,
   looked slow, and were replaced by spares that had not prepared.
