@@ -70,3 +70,6 @@ I had expected to give the JVM its inlining back once compiling was out of the r
 times as much, and the code is hardly faster. ZGC costs 4% more in all. The pauses differ as much within a pair as between
 pairs, so the evidence for the chosen row is thin, but for its memory. Without the limit I saw the young generation reach 1.2 GB
 in the quiet start, and then pauses of 32 and 44 ms at the peak.
+
+Compact headers cost a small process about 11 MB: the demo's peak was 3,670 MB with them and 3,450 MB without, against 3,420 MB
+before any of this, counting its own JVM. So the demo turns them off.

@@ -9,6 +9,7 @@ public final class JvmSizing {
             "-Xmx64m",
             "-XX:MaxNewSize=21m",
             "-XX:-UseTransparentHugePages",
+            "-XX:-UseCompactObjectHeaders",
             "-XX:ActiveProcessorCount=2",
             "-XX:-UseG1GC",
             "-XX:+UseSerialGC",
