@@ -95,6 +95,10 @@ arithmetic. That is not explained; the earlier figure is from other machines. Th
 at about three times the benchmark's cost. Of the workers' time, checking keys is 44%, computing them 32%, and the
 witnesses' signatures were 12% until many chunks' were verified together. The aim of 1 s needs another scheme.
 
+A validator that missed the rush was timed with 7 validators of 4 processors each and half a day's bids, once, on one
+machine at a load average of 40 to 140. Results came after 8.3 s: 3.2 until it was back and had reported, 2.4 more until it had
+the batches, 0.9 for the combinations and the last chunks, and 1.5 for the amounts.
+
 A wrong blind costs more than it did. Nearly every chunk is combined again, and now about two of its members are new and
 must first check and share it. By the benchmark that is about 95 µs a bid after the unlock, against 16 on a calm day. So
 the whole day with three wrong blinds should take about 9 s on those machines, and miss its target of 5. The cure is a
