@@ -56,8 +56,56 @@ no work, so "cut off" and "3 slow" got worse for it. We took that, because a slo
 bid, and a cut-off validator soon says so itself.
 
 Lone clients miss the 600 ms target at the 99.9th percentile when 7 validators are paused or cut off. Each must find the
-dead ones itself, and a third of its guesses are wrong. A validator could tell its clients whom it no longer hears; that is
-not built.
+dead ones itself, and a third of its guesses are wrong. That was the state at the first release.
+
+## Clients that are alone (3b1ea21, c32effb)
+
+The shared memory is gone: each `Client` judges the validators by itself, so a rehearsal now shows what a trader gets.
+
+The harness was rebuilt with a proxy that delays each way by 10 ms, so that a handshake costs its three round trips. Each
+cell has the 99th and 99.9th percentiles in ms, over the bids from 200 ms before the fault to 800 ms after it, in two to
+five repeats of 1,000 bids. The machine had a load average of 65 to 140. The mock that is cut off says so after 800 ms in
+the first row, and after 170 ms in the second, as the validators of each do.
+
+| policy | calm | 7 paused | 7 cut off | 7 killed | 3 slow | all slow |
+| --- | --- | --- | --- | --- | --- | --- |
+| first release, alone | 117, 120 | 639, 1417 | 1016, 1123 | 239, 301 | 448, 451 | 453, 456 |
+| now | 117, 120 | 473, 564 | 394, 488 | 212, 283 | 448, 452 | 452, 454 |
+
+Two earlier runs of the new policy gave 455 and 453 for the paused, and one 466 for the cut off. A calm or an all-slow day
+sends 1.00 copies of each bid. So 600 ms is met against mocks, and the aim of 250 is not.
+
+| where the time went | change |
+| --- | --- |
+| One client in ten has both connections dead. It dialled one validator at a time, sent its bid there blind, and waited a whole patience for each wrong guess | dial three at once, and send on the first that opens. All three are dead one time in a hundred |
+| A cut-off validator answers pings, and needed 800 ms of missed heartbeats to know | in a rush it hears every peer each round, so 120 ms of silence is enough (`Lookout`) |
+
+A validator counts itself cut off only if those that it does not hear could be a quorum. With the obvious rule, fewer than q
+heard, one collector pause among the last 14 would make the other 13 send all their clients away.
+
+Considered and not built:
+
+- **An immediate "taken", or a ping with each bid.** The 99.9th percentile is set by the bids in flight when the validator
+  stops, about 3% of that second's. They have had their "taken" already, so it would add packets and leave the figure alone.
+- **Validators naming the peers that they hear.** The slow clients are those with no live connection to hear it on.
+- **A third standing connection.** All three are dead for 2.6% of clients, still far more than one in a thousand.
+
+The price is handshakes when everything stalls. With all 21 frozen for 400 ms, clients dialled 0.42 times for each bid
+against 0.16, and the harness, which does both ends of each handshake, took 1,298 ms against 548 to recover. So a client
+whose connections are all quiet waits twice as long before it dials, and stops dialling in threes once more than n - q
+seem gone. Those figures are with both rules in place.
+
+Two more faults were found by reading. Credit for hedges never expired, so 40,000 lone clients would have saved a tenth of
+the day for its last second; it now fades in 2 s. And the free copy "at the last moment" went to any validator that had
+served nothing since, which for a lone client is every validator; it is gone.
+
+## The 88 missed bids
+
+One `kill_entry` day missed 88 bids that were due together 2.5 s before the close. Its record did not say where they went, so
+the cause is inferred. A mock that answers in 700 ms, and sits on one request of 88 while it serves others, reproduced it in
+one run of three: patience was at its cap of 1 s, the credit was short of 880, and the free copy came at three times the
+patience, after the close. A late bid is now copied once half its time to the close is gone. That missed none in three runs,
+nor did `kill_entry` on 21 real processes with 45,000 bids and a client for each account.
 
 ## Wrong guesses
 

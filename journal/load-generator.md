@@ -31,6 +31,33 @@ In those runs the cluster acknowledged at most 5% of the bids. The generator's e
 busy, while a validator's busiest threads were nine JIT compilers: it had met the full rate cold, on a machine with no
 idle core. A steady day has no quiet morning, so one that measures capacity should last well beyond the warm-up.
 
+## A connection for each account
+
+Every bid is then its own request, TLS record and system call. The event loops took about 190 µs for each, where shared
+connections take about 25. Receipts were the first suspect and are not the cost: clients in a process share the verdict on
+each certificate, and the verifying threads took 4 to 8 µs a bid with 4 to 7 lanes. A profile with the kernel in it was flat:
+about 40% compiled Java, nearly all of it in the HTTP/2 stack, 40% kernel and 5% TLS. A handshake costs a client 0.6 ms.
+
+| change | event loops, µs a bid |
+| --- | --- |
+| 32 loops, one for each core, at up to 34,000 bids a second | 160 |
+| 5 loops, which wake less often for one bid. History rows are made after the day | 120 |
+
+Those two are one run each on an otherwise idle machine. Five loops were nearly saturated in the last second, so their
+number now follows the busiest second. A third of the kernel's time was ZGC growing the heap. At a steady 12,500 a second:
+
+| collector | event loops, µs a bid | note |
+| --- | --- | --- |
+| ZGC, free to grow | 204 | |
+| ZGC, a young collection each second | 149 | and 31 in the collector |
+| ZGC, a fixed 4 GB touched ahead | 150 | and 6 in the collector |
+| generational Shenandoah, huge pages | 166, and 150 if touched ahead | |
+| G1, huge pages | 130 | pauses of 13 to 28 ms |
+
+ZGC stays, and the generator now sets a soft limit on its heap once the bids are sealed, which should behave like the third
+row after the first 2 GB. That was not timed by itself. The hope had been several times cheaper. What is left is one write,
+one read and a cold connection's state for each bid, so the standard day's last second needs about 8 busy cores.
+
 ## Ports
 
 Free ports were first found by binding and closing. With several rehearsals starting at once, some died of "address

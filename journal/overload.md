@@ -1,0 +1,63 @@
+# Bursts, floods and more bids than fit
+
+## The problem
+
+On separate machines, one account's burst of 20,000 together with 5,000 forgeries a second made the others wait 2,218 ms, and
+537 bids were missed. Nobody had tried more load than the validators could carry.
+
+## Bursts and floods
+
+The validator already kept three queues, so that a noisy account waits behind nobody but itself. But a request is answered
+whole, and a client that serves many accounts puts their entries in one request. The others then waited for the noisy
+account's queue, and a suspect's is served behind all the share work. That is the likely cause of the 2,218 ms: it needs a
+backlog of share work, and a flood alone on a machine with cores to spare did not show it.
+
+| change | commit |
+| --- | --- |
+| A suspect's entry in a mixed request is refused at once, and a burst gets requests of its own | 3b1ea21 |
+| A client that is refused as busy twice checks its own signatures, and so stops resending forgeries | 3b1ea21 |
+| The bound on bulk entries is on all lanes together, because they meet at each voter in one round | 6d26b4d |
+
+Seven validators on an otherwise idle 32-core machine, 195,000 bids in 25 s, one run each. Other work landed between the two
+commits too.
+
+| | 5d1f5a9 | 6d26b4d |
+| --- | --- | --- |
+| burst: the others' rush wait | 286 ms | 179 ms |
+| burst: its own longest wait | 288 ms | 292 ms |
+| flood: the others' worst second while it lasted | 123 ms | 107 ms |
+| flood: the generator's CPU for checking forgeries | 22 s | 7 s |
+
+The bound first gave each of 21 lanes 195 places, fewer than one request of 256, which then always took two rounds (9926c98).
+
+## Past capacity
+
+Four validators, each held to one processor, with a steady load for 12 s. Each figure is one run on a machine with a load
+average of 25 to 170, so only large differences mean anything. They carry 30,000 a second with no bid missed.
+
+| commit | offered | acknowledged in time, a second | what it showed |
+| --- | --- | --- | --- |
+| the first release | 90,000 | 660 | collapse. It also met the load cold, having no warm-up |
+| 197f417 | 90,000 | 18,000 | queues of 4,096 and not 16,384, so refusals come before the client's copies do |
+| 0e879ae | 90,000 | 17,000 | clients back off further each time. We had blamed their retries, and this did nothing measurable |
+| 0e879ae | 60,000 | 5,400 | |
+| 3e69020 | 60,000 | 26,000 | the same intake as the row above, which shows how unsteady it was |
+| 2b819a4 | 60,000 | 35,000 | checks pause while a full batch waits, and a request is refused whole |
+
+CPU by thread found the cause. The kernel gave each busy thread an equal eighth, so the four checking threads had three
+times the processor that the core's thread had. They checked entries which the lane, slow for want of that thread, then
+refused. And that thread looked at every entry of a request before refusing it, with up to 32,768 of them queued ahead of the
+votes. Now the refusal comes first, costs the core nothing for each entry, and at most 8,192 can be ahead of a vote.
+
+Four validators are a harsh case. With 21, serving a bid costs the cluster five times as much, and refusing one the same.
+
+One run at 197f417 broke the promise of progress: a validator's HTTP thread was blocked for 2.4 s after the close, and the
+reader never got the result from it, though its log shows that it had one after 11.9 s. That was not explained, and no later
+run showed it.
+
+## Clients that feed an overload
+
+Four rehearsals started at once on a machine with a load average of 120 all collapsed, the first release's among them, and
+each generator ran out of files. A client whose own thread is behind sees every validator as late, and dials more of them. It
+now gives no verdict when its timer fires late, and waits 1.5 s before a third copy or one that needs a handshake, unless the
+close is nearer (c32effb). That starved case was not run again.
