@@ -95,9 +95,10 @@ arithmetic. That is not explained; the earlier figure is from other machines. Th
 at about three times the benchmark's cost. Of the workers' time, checking keys is 44%, computing them 32%, and the
 witnesses' signatures were 12% until many chunks' were verified together. The aim of 1 s needs another scheme.
 
-A validator that missed the rush was timed with 7 validators of 4 processors each and half a day's bids, once, on one
-machine at a load average of 40 to 140. Results came after 8.3 s: 3.2 until it was back and had reported, 2.4 more until it had
-the batches, 0.9 for the combinations and the last chunks, and 1.5 for the amounts.
+With exactly 14 up and one just back, the whole day took 15.5 s on those machines, where it had taken 30.4. The aim was
+10. The validator was back and had reported after 3.8 s, had the batches at 11.5 s, and voted for the unlock by 13.2 s. The
+amounts took 2 s more. So most of it is now fetching about 500 MB into a cold JVM, whose cores were 75 to 90% busy. It
+needs every batch to sign the result, so that cannot be skipped. That stretch was not profiled.
 
 A wrong blind costs more than it did. Nearly every chunk is combined again, and now about two of its members are new and
 must first check and share it. By the benchmark that is about 95 µs a bid after the unlock, against 16 on a calm day. So
