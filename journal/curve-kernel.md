@@ -1,7 +1,8 @@
 # The curve kernel: a point in each lane
 
 Times are from one AMD EPYC (family 26) with AVX-512 and Temurin 25, shared with other work. Each is the fastest call of
-a run, and figures that are compared come from the same minute. The current ones are in `docs/performance.md`.
+a run, and figures that are compared come from the same minute. The current ones are in `docs/performance.md`, and
+[a later pass](cheaper-arithmetic.md) changed several of the methods described here.
 
 ## The problem
 

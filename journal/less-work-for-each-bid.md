@@ -9,7 +9,7 @@ of it. Seven of every 21 shares were made and thrown away, and one answer was ch
 ## Who must do what
 
 Each step was asked one question: how many validators does it take? The figures are µs for each bid over the whole
-cluster, sums of the benchmark's steps as they stood before [the kernel got cheaper](curve-kernel.md).
+cluster, sums of the benchmark's steps as they stood before [the kernel got cheaper](cheaper-arithmetic.md).
 
 | step | why so many | before | after |
 | --- | --- | --- | --- |
