@@ -86,6 +86,11 @@ final class Admission implements Intake.Outlet {
                 arrivals.add(new Intake.Arrival(entries.only(i), account, connection, kind, request.seat(i)));
             }
         }
+        // A burst's first entries go with the rest, or its answer would wait for the ordinary queue's pause as well.
+        if (!arrivals.isEmpty() && arrivals.getLast().kind() == Intake.Kind.BULK) {
+            int bursting = arrivals.getLast().account();
+            arrivals.replaceAll(arrival -> arrival.account() == bursting ? arrival.inBulk() : arrival);
+        }
         // A request is answered whole, so others' entries in it would wait as long as a suspect's.
         boolean mixed = arrivals.stream().anyMatch(arrival -> arrival.kind() != Intake.Kind.SUSPECT);
         for (Intake.Arrival arrival : arrivals) {

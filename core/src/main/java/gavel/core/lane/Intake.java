@@ -21,27 +21,29 @@ final class Intake {
      * already full.
      */
     enum Kind {
-        ORDINARY(Host.Priority.URGENT, 256, 4, 1, Limits.WAITING_ENTRIES),
-        BULK(Host.Priority.NORMAL, 256, 3, 1, Limits.WAITING_IN_BULK),
+        ORDINARY(Host.Priority.URGENT, 256, 4, Limits.WAITING_ENTRIES),
+        BULK(Host.Priority.NORMAL, 256, 3, Limits.WAITING_IN_BULK),
         /** From connections that have lately sent mostly forgeries. */
-        SUSPECT(Host.Priority.BACKGROUND, 64, 1, 6, 63);
+        SUSPECT(Host.Priority.BACKGROUND, 64, 1, 63);
 
         private final Host.Priority priority;
         private final int entriesPerJob;
         private final int jobs;
-        private final int pauses;
         private final int capacity;
 
-        Kind(Host.Priority priority, int entriesPerJob, int jobs, int pauses, int capacity) {
+        Kind(Host.Priority priority, int entriesPerJob, int jobs, int capacity) {
             this.priority = priority;
             this.entriesPerJob = entriesPerJob;
             this.jobs = jobs;
-            this.pauses = pauses;
             this.capacity = capacity;
         }
     }
 
-    record Arrival(Entries entry, int account, long connection, Kind kind, Request.Seat seat) {}
+    record Arrival(Entries entry, int account, long connection, Kind kind, Request.Seat seat) {
+        Arrival inBulk() {
+            return new Arrival(entry, account, connection, Kind.BULK, seat);
+        }
+    }
 
     record Verdict(Arrival arrival, Digest slot, Optional<Reason> flaw) {}
 
@@ -55,8 +57,6 @@ final class Intake {
 
         void take(List<Verdict> verdicts);
     }
-
-    private static final int PAUSES_PER_BEAT = 4;
 
     private final Self self;
     private final Pace pace;
@@ -122,10 +122,18 @@ final class Intake {
         pause();
     }
 
+    private long pauseNs() {
+        return switch (kind) {
+            case ORDINARY -> pace.untilCheckNs();
+            case BULK -> pace.beatNs() / 8;
+            case SUSPECT -> pace.beatNs() * 3 / 2;
+        };
+    }
+
     private void pause() {
         if (!pausing) {
             pausing = true;
-            self.host().after(Duration.ofNanos(kind.pauses * pace.beatNs() / PAUSES_PER_BEAT), () -> {
+            self.host().after(Duration.ofNanos(pauseNs()), () -> {
                 pausing = false;
                 advance();
             });

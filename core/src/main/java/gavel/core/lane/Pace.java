@@ -49,6 +49,16 @@ final class Pace {
         return beatNs;
     }
 
+    /**
+     * How long entries should gather for their next check. On a slow beat, rounds start on time, so two checks are
+     * enough if one of them ends just ahead of the beat.
+     */
+    long untilCheckNs() {
+        long beatNs = beatNs();
+        long halfNs = beatNs / 2;
+        return beatNs == FASTEST_NS ? beatNs / 4 : halfNs - Math.floorMod(host.wallNs() + beatNs / 8, halfNs);
+    }
+
     /** How long until the first beat after a round that began at this monotonic time. It may have passed. */
     long untilNextNs(long beganNs) {
         long beatNs = beatNs();
