@@ -26,7 +26,7 @@ the crowd will have done so just when the validators were busiest, and a longer 
 
 Never moving would let a validator that lies with "not yet" hold a reader for ever. So a reader now takes turns between its
 standing connections, and replaces one at every sixth poll. One such liar costs it at most 4 s; two cost it about 24. A silent
-or dead validator is still left at once. `ReaderTest` checks the order of the polls. The crowd has not been measured again.
+or dead validator is still left at once. `ReaderTest` checks the order of the polls.
 
 Reading for the same mistake found two more, neither measured:
 
@@ -35,6 +35,24 @@ Reading for the same mistake found two more, neither measured:
   lot's result, and asks for the stage only then.
 - The first desk read its funds, the clock and the auctions every 2 s, each from seven validators. It now reads them after a
   change and once a minute, and waits for the end as above.
+
+## The crowd again
+
+Measured again on an idle 32-core machine with 21 validators, the crowd still missed. The release served 5 and 8% within 5 s
+in two runs (in a third the readers connected too late). With the faster close (cfcf780), two runs served 3 and 5%, and one all of them, by 4.6 s.
+The slow runs probably fed on themselves: a poll that has no verified answer after 4.6 s goes to a second validator, with a
+new handshake.
+
+I had expected the validators to be the limit. Processor time by thread, with 7 validators, says otherwise. Their API threads
+used about 0.3 ms for each reader, the request and the reply together. The readers' processes used about 60 core-seconds in the
+same few seconds. Of those, 25 were their compilers, and about 10 were the kernel under the verifying threads, probably giving
+pages to a heap that starts at 64 MB. Four cold JVMs, each sized for all 32 cores, were timing themselves.
+
+So the crowd now practises before the close, on the listing and on a made-up result, and the measurement gives each process
+a quarter of the cores and its heap in advance. Each reader still verifies its own certificate and paths. The crowd also stays
+connected until the 5 s are over, since one process's hanging up slowed the rest. On the validators' side, the practice
+auctions now have readers who wait and ask for many lots. I changed these together and cannot say what each gave. Three runs
+on a busy machine served 100, 94 and 100% in time ([performance](../docs/performance.md#readers-at-the-close)).
 
 ## A day's rows in 80 s
 
