@@ -84,8 +84,8 @@ not recorded, but the bids in them reach that traffic unchanged. The processes r
 
 # A second review: the changes made for speed
 
-Another model, which wrote none of the code, reviewed the commits from release 1.0.0 (89c0d49) to 8eedcf6. It is a reading, seven
-new tests and 800 simulated days. Again it is no proof, and no cryptographer has seen it. It covers the opening by members and
+Another model, which wrote none of the code, reviewed the commits from release 1.0.0 (89c0d49) to 291a1ce. It is a reading, seven
+new tests and 1,100 simulated days. Again it is no proof, and no cryptographer has seen it. It covers the opening by members and
 witnesses, the word on a lane's signatures, receipts from the cut, the voter, the log's locks and probes, the tally's
 register, the warm-up, the curve kernel, and every test that changed. It leaves out the client's delivery, the HTTP server's
 bounds and the board.
