@@ -43,7 +43,7 @@ public final class FaultPlan {
 
     Fault resolved(int index) {
         Fault fault = faults.get(index);
-        return fault.afterLeader().isEmpty() ? fault : fault.resolve(leader.join(), day.validators());
+        return fault.afterLeader().isEmpty() ? fault : fault.resolve(leader.join(), day.validators(), faults);
     }
 
     int size() {

@@ -2,7 +2,6 @@ package gavel.rehearsal.cluster;
 
 import gavel.core.Peer;
 import gavel.rehearsal.cluster.RehearsedValidator.Mode;
-import gavel.rehearsal.lies.Lie;
 import gavel.rehearsal.load.DayClock;
 import gavel.rehearsal.record.Usage;
 import gavel.rehearsal.workload.Conditions;
@@ -65,7 +64,7 @@ public final class Supervisor implements AutoCloseable {
      */
     public void spoilBlinds(Workload workload) {
         for (Fault fault : workload.faults()) {
-            if (fault.action() == Fault.Action.LIE && Lie.named(fault.value()) == Lie.BAD_BLIND) {
+            if (fault.spoilsBlinds()) {
                 List<Integer> liars = fault.validators();
                 processes.stream()
                         .filter(process ->

@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,9 +64,24 @@ public record Fault(
         return Long.parseLong(value);
     }
 
-    /** This fault with every validator named by number, given who leads the log. */
-    public Fault resolve(int leader, int validatorCount) {
-        Stream<Integer> relative = afterLeader.stream().map(places -> (leader - 1 + places) % validatorCount + 1);
+    public boolean spoilsBlinds() {
+        return action == Action.LIE && value.equals("bad_blind");
+    }
+
+    /**
+     * This fault with every validator named by number, given who leads the log. A lie is counted past those that spoil
+     * blinds in {@code schedule}, so that a day has as many liars whoever leads.
+     */
+    public Fault resolve(int leader, int validatorCount, List<Fault> schedule) {
+        List<Integer> passedOver = schedule.stream()
+                .filter(other -> action == Action.LIE && other.spoilsBlinds())
+                .flatMap(other -> other.validators.stream())
+                .toList();
+        List<Integer> fromLeader = IntStream.range(0, validatorCount)
+                .mapToObj(places -> (leader - 1 + places) % validatorCount + 1)
+                .sorted(Comparator.comparing(passedOver::contains))
+                .toList();
+        Stream<Integer> relative = afterLeader.stream().map(places -> fromLeader.get(places % validatorCount));
         return new Fault(
                 atMs,
                 action,

@@ -77,6 +77,19 @@ class WorkloadTest {
                         ""));
     }
 
+    @Test
+    void sixLieWhoeverLeads() {
+        List<Fault> lies = StandardDay.make(Recipe.standard(0.001, 1), 21, 14, Scenario.LIARS)
+                .faults();
+
+        for (int leader : IntStream.rangeClosed(1, 21).toArray()) {
+            assertThat(lies.stream().flatMap(lie -> lie.resolve(leader, 21, lies).validators().stream()))
+                    .hasSize(6)
+                    .doesNotHaveDuplicates()
+                    .contains(leader);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aDayReadsBackAsItWasWritten(Scenario scenario) throws IOException {
