@@ -33,7 +33,7 @@ The bound first gave each of 21 lanes 195 places, fewer than one request of 256,
 ## Past capacity
 
 Four validators, each held to one processor, with a steady load for 12 s. Each figure is one run on a machine with a load
-average of 25 to 170, so only large differences mean anything. They carry 30,000 a second with no bid missed.
+average of 25 to 170, so only large differences mean anything.
 
 | commit | offered | acknowledged in time, a second | what it showed |
 | --- | --- | --- | --- |
@@ -49,7 +49,20 @@ times the processor that the core's thread had. They checked entries which the l
 refused. And that thread looked at every entry of a request before refusing it, with up to 32,768 of them queued ahead of the
 votes. Now the refusal comes first, costs the core nothing for each entry, and at most 8,192 can be ahead of a vote.
 
-Four validators are a harsh case. With 21, serving a bid costs the cluster five times as much, and refusing one the same.
+Those rows flatter the changes. Run alternately on an otherwise idle machine, 10 s of load and one run each, the commit
+before all of them carried as much as the one after, and only the waits differ:
+
+| offered | 5d1f5a9: acknowledged a second, median wait | 8cc2a18 |
+| --- | --- | --- |
+| 30,000 | 23,700, 1,690 ms | 26,800, 502 ms |
+| 60,000 | 20,300, 2,922 ms | 18,700, 1,594 ms |
+| 100,000 | 18,800, 4,071 ms | 17,100, 2,787 ms |
+
+So throughput does not collapse, but it falls by about a third at two to four times capacity, and the first release's 660
+was probably its cold start. The guess, not profiled, is that the third goes on reading and refusing the same entries several
+times. A client that held back all its requests while every validator is busy would test that; it is not built.
+
+Four validators are a harsh case. With 21, serving a bid should cost the cluster about five times as much, and refusing one the same.
 
 One run at 197f417 broke the promise of progress: a validator's HTTP thread was blocked for 2.4 s after the close, and the
 reader never got the result from it, though its log shows that it had one after 11.9 s. That was not explained, and no later
