@@ -152,8 +152,8 @@ class BiddingTest {
     @Test
     void aBurstSpreadsOverValidatorsInFewRequests() {
         servers.script = this::acknowledge;
-        assertThat(send(bids(1500), LATER)).hasSize(1500).hasOnlyElementsOfType(Fate.Acknowledged.class);
-        assertThat(servers.heard.stream().map(Asked::entries).distinct()).hasSize(6);
+        assertThat(send(bids(9000), LATER)).hasSize(9000).hasOnlyElementsOfType(Fate.Acknowledged.class);
+        assertThat(servers.heard.stream().map(Asked::entries).distinct()).hasSize(36);
         assertThat(servers.validatorsAsked()).hasSizeGreaterThanOrEqualTo(6);
     }
 
