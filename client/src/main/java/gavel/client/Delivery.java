@@ -255,7 +255,7 @@ final class Delivery {
         if (receipts > 0) {
             reputation.served(validator, attempt.sentNs(), receipts);
         }
-        if (retryAfterMs >= 0) {
+        if (retryAfterMs >= 0 && !reputation.judgeRefusal(validator)) {
             onBusy(attempt, retryAfterMs);
         } else if (suspects.isEmpty()) {
             moveOn(attempt);

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -170,6 +171,29 @@ class BiddingTest {
                 .join()
                 .forEach(fates -> Futures.all(fates).join());
         assertThat(servers.heard.stream().map(Asked::entries).distinct()).containsExactlyInAnyOrder(single, burst);
+    }
+
+    @Test
+    void validatorsThatAreAlwaysBusyStopGettingBids() {
+        int count = 60;
+        AtomicInteger refusals = new AtomicInteger();
+        servers.script = asked -> {
+            if (asked.http().path().equals(Urls.STATUS)) {
+                asked.fail(503, "not scripted");
+            } else if (asked.validator() <= LIARS) {
+                refusals.incrementAndGet();
+                refuse(asked, Reason.BUSY);
+            } else {
+                acknowledge(asked);
+            }
+        };
+        Client client = network.client(SIZE);
+        client.connect(0).join();
+        Bidding bidding = client.bidding(AUCTION, Times.nowNs() + LATER.toNanos(), 0);
+        for (int i = 0; i < count; i++) {
+            assertThat(bidding.send(bids(1)).getFirst().join()).isInstanceOf(Fate.Acknowledged.class);
+        }
+        assertThat(refusals).hasValueLessThan(count * LIARS / SIZE / 2);
     }
 
     @Test

@@ -119,6 +119,15 @@ public final class Reputation {
         return silent && suspect(validator);
     }
 
+    /**
+     * Whether a validator that says it is busy is stuck, in which case it is suspected: it has given no receipt for a long
+     * time, though others are giving them now. Its refusal then says nothing about the load on the cluster.
+     */
+    public boolean judgeRefusal(int validator) {
+        long latelyNs = clockNs.getAsLong() - MOST_PATIENCE_NS;
+        return !hasServed(validator, latelyNs) && newestServedNs - latelyNs > 0 && suspect(validator);
+    }
+
     /** Whether the validator has given any receipt since then. */
     public boolean hasServed(int validator, long sinceNs) {
         return standing(validator).receiptAtNs - sinceNs > 0;

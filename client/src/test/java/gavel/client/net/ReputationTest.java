@@ -33,6 +33,17 @@ class ReputationTest {
     }
 
     @Test
+    void aBusyValidatorIsStuckOnlyIfItServesNothingWhileOthersDo() {
+        serve(1, 21, 80);
+        assertThat(reputation.judgeRefusal(1)).isFalse();
+        nowNs += 1_000 * MS;
+        assertThat(reputation.judgeRefusal(1)).isFalse();
+        serve(21, 21, 80);
+        assertThat(IntStream.rangeClosed(1, 21).filter(reputation::judgeRefusal))
+                .containsExactly(1, 2, 3, 4, 5, 6, 7);
+    }
+
+    @Test
     void hedgesAgainstTheSlowAddATenth() {
         assertThat(reputation.affordHedge(1)).isFalse();
         reputation.served(1, nowNs, 1000);
