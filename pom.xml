@@ -36,6 +36,7 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- Doorway, Quota, Request, Dialer and Loop use Vert.x's impl and internal packages, which any release may change. -->
       <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-stack-depchain</artifactId>

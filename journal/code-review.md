@@ -38,7 +38,7 @@ The lint build had 31 warnings, none of them a bug. A warning now fails it.
 
 For the last we weighed three fixes. Fewer streams would queue the requests of a shared connection, and still multiply by the
 connections. A shared budget that refuses newcomers would let one slow sender keep out every bid, and a refused stream stays
-open anyway. So `Unfinished` counts them for the whole server, and past the bound closes the connection that has the most.
+open anyway. So `Unfinished` (795d3ec, now `Quota`) counts them for the whole server, and past the bound closes the connection that has the most.
 
 ## Repeats and dead code
 

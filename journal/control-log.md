@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief promises results while any 14 of 21 validators are reachable, and the usual BFT engines need 15. So the log is
+Gavel promises results while any 14 of 21 validators are reachable, and the usual BFT engines need 15. So the log is
 ours. It carries a handful of blocks a day, which makes throughput irrelevant, but two of them (the cut and the hold)
 sit between the close and the results. What matters is the delay of one block, above all just after seven validators,
 the leader among them, have died.
@@ -84,7 +84,7 @@ heartbeats from idle validators, and would not have helped with the second kind.
 So for 5 s before a close each validator sends the leader ten probes a second, and probes the others only while the leader
 is late. The same test network:
 
-| case | the next block, before | now |
+| case | the next block, before (89c0d49) | with probes (5d1f5a9) |
 | --- | --- | --- |
 | the leader and six successors killed 500 ms before the close | 200 ms | 4 message delays |
 | a leader that has heard nothing for 1 s, and still sends heartbeats | 2,198 ms | 4 message delays |

@@ -9,7 +9,7 @@ summary therefore reports that lateness as a figure of its own.
 
 A bid is sealed under the auction id, which covers the close time. So the close must be chosen before sealing starts,
 and far enough off for sealing to end. A fixed wait is too long for small days and too short for large ones. The
-rehearsal seals for half a second on every core, after a warm-up, and sets the close from that rate. The lead came to
+rehearsal seals for half a second on every core, after a warm-up, and sets the close from that rate. That wait came to
 3 s for 75,000 bids and 6 to 14 s for a million, depending on what else the machine was doing. Rows are sealed in order,
 so a wrong estimate shows as lateness and does not end the run.
 
@@ -25,7 +25,7 @@ A million bids at a steady 100,000 a second, against two validators, on a 32-cor
 
 The guess had been that one full collection before the opening, to move the sealed bids out of the young generation,
 would keep G1's pauses short. It did not in these runs, where most bids stayed in flight for seconds. `gavel rehearse`
-now runs on ZGC.
+now runs on ZGC (6cc1f6c).
 
 In those runs the cluster acknowledged at most 5% of the bids. The generator's eight event loops were each a quarter
 busy, while a validator's busiest threads were nine JIT compilers: it had met the full rate cold, on a machine with no
@@ -44,7 +44,7 @@ about 40% compiled Java, nearly all of it in the HTTP/2 stack, 40% kernel and 5%
 | 5 loops, which wake less often for one bid. History rows are made after the day | 120 |
 
 Those two are one run each on an otherwise idle machine. Five loops were nearly saturated in the last second, so their
-number now follows the busiest second. A third of the kernel's time was ZGC growing the heap. At a steady 12,500 a second:
+number now follows the busiest second (197f417). A third of the kernel's time was ZGC growing the heap. At a steady 12,500 a second:
 
 | collector | event loops, µs a bid | note |
 | --- | --- | --- |
@@ -61,7 +61,7 @@ one read and a cold connection's state for each bid, so the standard day's last 
 ## Ports
 
 Free ports were first found by binding and closing. With several rehearsals starting at once, some died of "address
-already in use". Two causes were removed. The ceremony's network thread could shut down without closing its listening
+already in use". Two causes were removed (564e37d, 47ba65c). The ceremony's network thread could shut down without closing its listening
 socket, so the node in the same process could not bind it. And a port that is free when chosen can be chosen by another
 run before the validator binds it, so a run now claims a block of 64 by holding its first port. The blocks lie below the
 range given to outgoing connections, which could otherwise take a killed validator's port before it restarts.

@@ -29,6 +29,7 @@ commits too.
 | flood: the generator's CPU for checking forgeries | 22 s | 7 s |
 
 The bound first gave each of 21 lanes 195 places, fewer than one request of 256, which then always took two rounds (9926c98).
+f3fcf59 then replaced it: each lane has 1,024 places while its rounds are quick, and 256 otherwise.
 
 ## Past capacity
 

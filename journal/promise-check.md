@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The rehearsal's checker was written beside the rehearsal, and most fault schedules had never run on 21 validators. So
-the records were judged a second time, by a Python script written from the brief and the file formats alone, and each
+the records were judged a second time, by a Python script written from the promises and the file formats alone, and each
 schedule's record and logs were read to see whether it did what its name says. [docs/promises.md](../docs/promises.md)
 is the list that was checked. The script is not kept: a second checker that lived here would stop being independent.
 
@@ -72,7 +72,7 @@ leads. In these runs the leader was usually 2, never 1. The lie went to a valida
 record named another. `bad_blinds` had the same fault. That lie now names validators by number (f327837).
 
 **3. `split_close` leaves neither side a quorum.** It shows that nothing is acknowledged or opened during a partition,
-but not the brief's case, where one side still acknowledges while the other cannot see it. `isolate_spare` does, so both
+but not the split close that matters most, where one side still acknowledges while the other cannot see it. `isolate_spare` does, so both
 were run. In the same way, the schedules with restarts need the full 120 s on a busy machine.
 
 **4. `replace_disks` in 24 s destroys the cluster.** The guess that the wipes outrun the refills was right. A disk went

@@ -25,7 +25,7 @@ reader moved to another validator and made a new TLS connection. With the result
 the crowd will have done so just when the validators were busiest, and a longer opening would repeat it every 4 s.
 
 Never moving would let a validator that lies with "not yet" hold a reader for ever. So a reader now takes turns between its
-standing connections, and replaces one at every sixth poll. One such liar costs it at most 4 s; two cost it about 24. A silent
+standing connections, and replaces one at every sixth poll (f3cb6bb). One such liar costs it at most 4 s; two cost it about 24. A silent
 or dead validator is still left at once. `ReaderTest` checks the order of the polls.
 
 Reading for the same mistake found two more, neither measured:
@@ -34,7 +34,7 @@ Reading for the same mistake found two more, neither measured:
   looked again every 50 ms on its core thread. For 40,000 readers that is 270,000 tasks a second on each. It now waits for one
   lot's result, and asks for the stage only then.
 - The first desk read its funds, the clock and the auctions every 2 s, each from seven validators. It now reads them after a
-  change and once a minute, and waits for the end as above.
+  change and once a minute (0572f2b), and waits for the end as above.
 
 ## The crowd again
 

@@ -5,7 +5,8 @@
 A validator with a new disk copied each settled auction's result and rows, and nothing else. Batches, combinations,
 reserves and the log before its snapshot stayed on the disks of that day. Replacing those one by one, which the manual
 calls safe, left an auction that could be read but never audited. It was noticed while fixing a simulator failure of the
-same kind for rows. No test failed, because none exported after a replacement.
+same kind for rows. No test failed, because none exported after a replacement. 36ed49c made
+the change, and the commit before it has the old copier.
 
 ## Options
 

@@ -44,7 +44,7 @@ time is the steadier figure.
 
 | | wall | user time |
 | --- | --- | --- |
-| as first written | 2.2 to 2.8 s | 4.7 to 5.0 s |
+| as first written (56c788d) | 2.2 to 2.8 s | 4.7 to 5.0 s |
 | an ahead-of-time cache alone | 1.7 to 1.9 s | 3.2 to 3.5 s |
 | the quick compiler and the serial collector alone | 1.7 to 1.8 s | 2.2 to 2.3 s |
 | both, and describing only the command that was named | 1.1 to 1.2 s | 1.5 to 1.6 s |

@@ -43,8 +43,8 @@ Vert.x tells of a connection only after its TLS handshake, and does handshakes o
 
 | | the earlier client's longest wait | the storm is over after |
 | --- | --- | --- |
-| handshakes as they come | 349 to 512 ms | 0.8 to 1.1 s |
-| 0.5 ms of them in a turn (`Doorway`) | 18 to 72 ms | 0.9 to 1.4 s |
+| handshakes as they come (89c0d49) | 349 to 512 ms | 0.8 to 1.1 s |
+| 0.5 ms of them in a turn (`Doorway`, c16745a) | 18 to 72 ms | 0.9 to 1.4 s |
 
 A limit on the rate of accepting would have been simpler. But a client can connect first and say hello later, and a fixed rate
 slows the clients of a dead validator even when the loop is idle. The price is two classes from Vert.x's `impl` package, since
@@ -70,11 +70,11 @@ A sleep is a wake-up too, and at these rates it gathers too little. The machine 
 idle one might differ. Taking bids below Vert.x, from Netty's frames, would save about a quarter by the profile. It would be a
 second HTTP server with bounds of its own, and I did not build it.
 
-The codec did gain. Joining each record's from method handles took a batch header from 175 to 41-62 ns to encode and from
+The codec did gain (44a6ff4). Joining each record's from method handles took a batch header from 175 to 41-62 ns to encode and from
 124-194 to 55-83 ns to decode, and a large certificate by a little over a third each way. It adds 40 to 140 ms to a start.
 
 ## Idle
 
 An idle validator of 21 used 2.6% of a core even when warm, and woke 185 times a second, nearly always for a heartbeat. With one
-heartbeat a second while no close is near it uses 1.25%, and wakes 55 times. The sender says that it is resting, so the two ends need not
+heartbeat a second while no close is near (d169c68) it uses 1.25%, and wakes 55 times. The sender says that it is resting, so the two ends need not
 agree on what is near. A peer that dies at such a time is noticed after 3.2 s in place of 0.8.

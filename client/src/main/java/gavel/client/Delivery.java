@@ -389,8 +389,7 @@ final class Delivery {
             if (parcel.refusals() >= needed && !(closed && (maybeTaken || !flying.isEmpty()))) {
                 return Optional.of(new Fate.Refused(reason.get()));
             }
-            // The result settles these. Asking on would have every late client dial more validators as the opening
-            // starts.
+            // The result settles these. Asking on would have every late client dial validators during the opening.
             if (parcel.refusals() >= needed && flying.isEmpty()) {
                 return Optional.of(new Fate.Unknown());
             }

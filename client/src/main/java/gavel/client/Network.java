@@ -27,7 +27,10 @@ public final class Network implements AutoCloseable {
         this.flaws = new Flaws(cluster);
     }
 
-    /** Loads the native TLS library and the event loops' classes, which takes a while. A short-lived program can do it early, on another thread. */
+    /**
+     * Loads the native TLS library and the event loops' classes, which takes a while. A short-lived program can do it
+     * early, on another thread.
+     */
     public static void preload() {
         Dialer.preload();
     }

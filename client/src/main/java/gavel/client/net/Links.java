@@ -21,7 +21,10 @@ import java.util.stream.IntStream;
  * others are opened when needed and closed when idle. It belongs to one {@link Loop}.
  */
 public final class Links {
-    /** With this much in flight on every connection, a burst spreads to another validator. Less is done before a handshake is. */
+    /**
+     * With this much in flight on every connection, a burst spreads to another validator. A smaller one is over sooner
+     * than a handshake.
+     */
     private static final int BUSY_BYTES = 1536 * Entries.SIZE;
 
     /** When a validator dies, all its clients lose a connection at once, and must not all dial at once. */

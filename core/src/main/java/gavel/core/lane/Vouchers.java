@@ -82,8 +82,7 @@ final class Vouchers {
         if (Math.max(periodNs, nowNs - toldNs) > RUSH_PERIOD_NS || nowNs < word.distrustedUntilNs || isChecker(lane)) {
             return false;
         }
-        // The clock runs until all that was firm at its start is covered, so slow checkers cannot fall ever further
-        // behind.
+        // The clock runs until all that was firm at its start is covered, so slow checkers cannot fall far behind.
         if (number > word.awaited) {
             word.awaited = Math.max(number, replica.lane(lane).height() - 1);
             word.awaitedSinceNs = nowNs;

@@ -21,7 +21,8 @@ import java.util.Optional;
 /**
  * One auction's opening, inside a shard. A chunk takes two rounds, both led by its opener: {@link Ask} and {@link
  * Shared}, then {@link Propose} and {@link Confirm}. {@link Proved} announces the outcome. When every chunk is through,
- * {@link Held} leads to the unlock, {@link Release} opens the blinds, and {@link Keys}, {@link Witnessed} and {@link Unsealed} divide the last of the work.
+ * {@link Held} leads to the unlock, {@link Release} opens the blinds, and {@link Keys}, {@link Witnessed} and
+ * {@link Unsealed} divide the last of the work.
  */
 public sealed interface OpeningMessage extends Message {
     Digest auction();

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>During bidding, {@link Chunks} divides the lanes. {@link Opener} combines blinded shares of this
  *       validator's part of them, {@link Sharer} helps the other openers, and {@link Keeper} verifies all the results.
  *   <li>When the whole cut is through, {@link Unlocker} votes for the unlock.
- *   <li>After the unlock, {@link Releaser} opens the blinds and {@link Unblinder} takes them off, before {@link Witnesses}.
+ *   <li>After the unlock, {@link Releaser} opens the blinds and {@link Unblinder} takes them off. The
+ *       {@link Witnesses} sign the amounts.
  *   <li>A chunk with a wrong blind in it goes through the first step again, in plain form.
  * </ol>
  */

@@ -44,9 +44,9 @@ final class Turns {
     private long backloggedNs = Long.MIN_VALUE;
 
     Turns(Self self, Auction auction, Jobs jobs) {
-        this.jobs = jobs;
         this.self = self;
         this.auction = auction;
+        this.jobs = jobs;
         restart();
     }
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Vector code is fast only as C2 compiles it; otherwise every step allocates, and it is hundreds of times slower. So
  * all of it is in five routines, in {@link VectorProducts} and {@link VectorSums}, that {@link Warmer} can get compiled
  * and keep compiled. Each one takes and returns no vector and calls no helper, so that it needs no inlining of ours;
- * has no branch on data, and none that warming does not take, so that no input can deoptimise it; and is longer than the 325 bytes that C2 will inline, so
- * that its one compiled copy serves every caller, however cold.
+ * has no branch on data, and none that warming does not take, so that no input can deoptimise it; and is longer than
+ * the 325 bytes that C2 will inline, so that its one compiled copy serves every caller, however cold.
  */
 final class VectorField implements Field<double[]> {
     /** Two 512-bit vectors, so that one's arithmetic fills the other's waits. */

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Takes entries, and says what became of them. */
 final class BidRoutes {
-    /** Entries and slots on their way to the core's thread, which has its own bounds on those it has taken. Votes queue behind them. */
+    /** Entries and slots on their way to the core's thread. Votes queue behind them, so they must be few. */
     private static final int MOST_QUEUED = 8_192;
 
     private static final int RETRY_AFTER_MS = 100;

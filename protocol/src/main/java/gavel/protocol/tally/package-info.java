@@ -1,2 +1,15 @@
-/** The rules that turn a cut and its amounts into rows and winners, and the proofs that readers check. */
+/**
+ * The rules that turn a cut and its amounts into rows and winners, and the proofs that readers check. docs/results.md
+ * states both. A shard's cut goes through these steps, each as early as it can:
+ *
+ * <ol>
+ *   <li>{@code Register} numbers its slots, during bidding.
+ *   <li>{@code Standings} ranks them and judges the funds. The rules that need no amount are here.
+ *   <li>{@code Paging} groups the rows by lot, and {@code HashedPages} hashes them.
+ *   <li>{@code OpenedPages} adds the amounts, and {@code Revealed} makes the shard's {@code Tally}.
+ *   <li>{@code Result} merges the tallies with the reserves.
+ * </ol>
+ *
+ * <p>Readers get the {@code Certified} and {@code Proved} records, each of which verifies itself.
+ */
 package gavel.protocol.tally;

@@ -49,7 +49,7 @@ public final class Timeline {
         }
     }
 
-    /** The validators whose first process, which serves results, is neither killed nor paused once every fault is applied. */
+    /** The validators whose first process, which serves results, is neither killed nor paused after the last fault. */
     public Set<Integer> runningAtEnd() {
         return states.lastEntry().getValue().running();
     }

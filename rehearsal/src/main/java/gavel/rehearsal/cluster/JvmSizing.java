@@ -4,7 +4,7 @@ import java.util.List;
 
 /** JVM flags that let many validators share this machine. */
 public final class JvmSizing {
-    /** For a ceremony or a handful of bids. With these, 21 validators fit in about 3 GB. */
+    /** For a ceremony or a handful of bids. With these, 21 validators fit in 3.5 GB. */
     public static final List<String> SMALLEST = List.of(
             "-Xmx64m",
             "-XX:MaxNewSize=21m",

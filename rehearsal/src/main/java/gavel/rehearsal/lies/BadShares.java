@@ -14,7 +14,10 @@ import gavel.protocol.opening.Openable;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Spoils one element of a run, an amount or a verdict, and often a proof or a signature too, and vouches for every batch. What it sends still decodes, so only arithmetic can tell. */
+/**
+ * Spoils one element of a run, an amount or a verdict, and often a proof or a signature too, and vouches for every
+ * batch. What it sends still decodes, so only arithmetic can tell.
+ */
 record BadShares(Forger forger) implements Deceit {
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
