@@ -150,8 +150,11 @@ public final class Doctor {
                 voting >= cluster.quorum() ? "leaves a quorum" : "leaves no quorum");
         silent.forEach(peer -> find("peers", Level.WARN, "%s does not answer: %s", name(peer), describe(peer)));
         if (own instanceof Probe.Answered(var _, Health health, var _)) {
-            String cutOff =
-                    names(others, peer -> !hears(health, peer.validator()) || !hears(peer.health(), self.validator()));
+            // Another protocol is no firewall's fault, and has its own finding.
+            String cutOff = names(
+                    others,
+                    peer -> peer.health().protocol() == health.protocol()
+                            && (!hears(health, peer.validator()) || !hears(peer.health(), self.validator())));
             if (!cutOff.isEmpty()) {
                 find(
                         "peers",
