@@ -8,6 +8,7 @@ import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda.Detail;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Locale;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,7 +95,13 @@ final class SimulateCommand extends Action {
         text.printf(
                 "Seeds %d to %d, in %,d s on %d threads%n", from, from + counts.days() - 1, took.toSeconds(), threads);
         summary.daysBySize().forEach((size, count) -> text.printf("  %-9s %,d days%n", size, count));
-        text.printf("%,d days had several shards, and %,d had liars%n", summary.shardedDays(), counts.daysWithLiars());
+        text.printf(
+                "%,d days had several shards, and %,d had liars, who acted together on %,d%n",
+                summary.shardedDays(), counts.daysWithLiars(), counts.daysWithCabals());
+        summary.reach()
+                .forEach((mark, reach) -> text.printf(
+                        "  %-22s %,d times on %,d days%n",
+                        mark.name().toLowerCase(Locale.ROOT).replace('_', ' '), reach.times(), reach.days()));
         text.printf("%,d faults in %,d events%n", counts.faults(), counts.events());
         text.printf("%,d auctions settled and %,d cancelled%n", counts.settled(), counts.cancelled());
         text.printf(

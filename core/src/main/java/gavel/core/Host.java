@@ -47,4 +47,12 @@ public interface Host {
 
     /** Secure randomness. Jobs may use it too. */
     RandomGenerator random();
+
+    /** Only the simulator gives any but the standard value. */
+    default int threshold(Threshold threshold) {
+        return threshold.standard();
+    }
+
+    /** Says that the core has taken this path. Nothing may depend on it. */
+    default void mark(Mark mark) {}
 }

@@ -1,7 +1,9 @@
 package gavel.core.lane;
 
 import gavel.core.Host;
+import gavel.core.Mark;
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
@@ -21,17 +23,20 @@ import java.util.stream.Stream;
  * and across lanes to fill its jobs.
  */
 final class Checker implements FirmLanes {
-    private static final int ENTRIES_PER_JOB = 1024;
+
     /** Computing an entry's slot costs about so many times less than checking its signature. */
     private static final int VOUCHED_PER_CHECKED = 8;
-    /** A process with more certified entries than this still to check asks for its peers' word. */
-    private static final int FAR_BEHIND_ENTRIES = 32_768;
 
     /** One job's batches. */
     private static final class Load {
         final List<StampedBatch> unchecked = new ArrayList<>();
         final List<StampedBatch> vouched = new ArrayList<>();
+        private final int fullWeight;
         private int weight;
+
+        Load(int entries) {
+            this.fullWeight = entries * VOUCHED_PER_CHECKED;
+        }
 
         void add(StampedBatch batch, boolean isVouched) {
             (isVouched ? vouched : unchecked).add(batch);
@@ -43,7 +48,7 @@ final class Checker implements FirmLanes {
         }
 
         boolean isFull() {
-            return weight >= ENTRIES_PER_JOB * VOUCHED_PER_CHECKED;
+            return weight >= fullWeight;
         }
 
         List<CheckedBatch> check() {
@@ -87,7 +92,7 @@ final class Checker implements FirmLanes {
         long behind = replica.lanes().stream()
                 .mapToLong(lane -> lane.entries() - Opened.length(firm(lane.id())))
                 .sum();
-        if (behind > FAR_BEHIND_ENTRIES && !complete()) {
+        if (behind > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
             vouchers.ask();
         }
         advance();
@@ -139,7 +144,7 @@ final class Checker implements FirmLanes {
     }
 
     private Load take() {
-        Load load = new Load();
+        Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
         for (Lane lane : replica.lanes()) {
             Progress known = of(lane.id());
             while (!load.isFull()) {
@@ -148,6 +153,9 @@ final class Checker implements FirmLanes {
                 boolean vouched = vouchers.cover(lane.id(), number);
                 if (next.isEmpty() || (!vouched && !awaited.getAsBoolean() && vouchers.await(lane.id(), number))) {
                     break;
+                }
+                if (vouched) {
+                    self.host().mark(Mark.TRUSTED_SIGNATURES);
                 }
                 known.started++;
                 load.add(next.get(), vouched);

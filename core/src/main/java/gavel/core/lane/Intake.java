@@ -1,7 +1,9 @@
 package gavel.core.lane;
 
 import gavel.core.Host;
+import gavel.core.Mark;
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Scrutiny;
@@ -21,21 +23,17 @@ final class Intake {
      * already full.
      */
     enum Kind {
-        ORDINARY(Host.Priority.URGENT, 256, 4, Limits.WAITING_ENTRIES),
-        BULK(Host.Priority.NORMAL, 256, 3, Limits.WAITING_IN_BULK),
+        ORDINARY(Host.Priority.URGENT, 4),
+        BULK(Host.Priority.NORMAL, 3),
         /** From connections that have lately sent mostly forgeries. */
-        SUSPECT(Host.Priority.BACKGROUND, 64, 1, 63);
+        SUSPECT(Host.Priority.BACKGROUND, 1);
 
         private final Host.Priority priority;
-        private final int entriesPerJob;
         private final int jobs;
-        private final int capacity;
 
-        Kind(Host.Priority priority, int entriesPerJob, int jobs, int capacity) {
+        Kind(Host.Priority priority, int jobs) {
             this.priority = priority;
-            this.entriesPerJob = entriesPerJob;
             this.jobs = jobs;
-            this.capacity = capacity;
         }
     }
 
@@ -58,11 +56,16 @@ final class Intake {
         void take(List<Verdict> verdicts);
     }
 
+    /** Suspects never fill a job, so each of theirs waits out the pause. */
+    private static final int WAITING_SUSPECTS = 63;
+
     private final Self self;
     private final Pace pace;
     private final Scrutiny scrutiny;
     private final Kind kind;
     private final Outlet outlet;
+    private final int entriesPerJob;
+    private final int capacity;
     private final Queue<Arrival> waiting = new ArrayDeque<>();
     private int jobs;
     private boolean pausing;
@@ -73,16 +76,24 @@ final class Intake {
         this.kind = kind;
         this.pace = pace;
         this.outlet = outlet;
+        this.entriesPerJob =
+                kind == Kind.SUSPECT ? WAITING_SUSPECTS + 1 : self.host().threshold(Threshold.INTAKE_JOB);
+        this.capacity = switch (kind) {
+            case ORDINARY -> self.host().threshold(Threshold.WAITING);
+            case BULK -> self.host().threshold(Threshold.WAITING_IN_BULK);
+            case SUSPECT -> WAITING_SUSPECTS;
+        };
     }
 
     boolean isFull() {
-        return waiting.size() >= kind.capacity;
+        return waiting.size() >= capacity;
     }
 
     void add(Arrival arrival) {
         if (!isFull()) {
             waiting.add(arrival);
         } else {
+            self.host().mark(Mark.FILLED_A_QUEUE);
             arrival.seat().refuse(Reason.BUSY);
         }
     }
@@ -96,6 +107,7 @@ final class Intake {
             waiting.forEach(arrival -> arrival.seat().refuse(obstacle.get()));
             waiting.clear();
         } else if (outlet.isFed(kind)) {
+            self.host().mark(Mark.PAUSED_CHECKS);
             pause();
         } else {
             startJobs();
@@ -103,9 +115,9 @@ final class Intake {
     }
 
     private void startJobs() {
-        while (jobs < kind.jobs && (waiting.size() >= kind.entriesPerJob || (!waiting.isEmpty() && !pausing))) {
+        while (jobs < kind.jobs && (waiting.size() >= entriesPerJob || (!waiting.isEmpty() && !pausing))) {
             List<Arrival> arrivals = new ArrayList<>();
-            while (arrivals.size() < kind.entriesPerJob && !waiting.isEmpty()) {
+            while (arrivals.size() < entriesPerJob && !waiting.isEmpty()) {
                 arrivals.add(waiting.remove());
             }
             start(arrivals);

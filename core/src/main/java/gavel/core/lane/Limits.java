@@ -1,7 +1,6 @@
 package gavel.core.lane;
 
 import gavel.protocol.Cluster;
-import gavel.protocol.lane.BatchHeader;
 
 /** What one dishonest validator or bidder can make a process hold. Each is far above a standard day's use. */
 public final class Limits {
@@ -12,15 +11,6 @@ public final class Limits {
     public static final int ENTRIES_PER_ACCOUNT = 200_000;
 
     public static final int ENTRIES_PER_REQUEST = 512;
-
-    /**
-     * Entries that wait for their check at one entry validator. With the batch that waits after them, they are as many as
-     * it can acknowledge before their clients would rather have been refused.
-     */
-    static final int WAITING_ENTRIES = BatchHeader.MAX_ENTRIES;
-
-    /** The same for bursts, which keep nobody else waiting. */
-    static final int WAITING_IN_BULK = 16_384;
 
     /** Entries that a voter looks at from one sender in a second. A message counts as {@link #MESSAGE_COST} more. */
     static final int ENTRIES_PER_SECOND = 120_000;

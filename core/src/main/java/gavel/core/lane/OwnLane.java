@@ -1,7 +1,9 @@
 package gavel.core.lane;
 
+import gavel.core.Mark;
 import gavel.core.Peer;
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -32,16 +34,7 @@ final class OwnLane {
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
     private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
 
-    /** What bulk senders may add to a batch while rounds are quick. Every voter must take it in before it votes. */
-    private static final int MOST_BULK = BatchHeader.MAX_ENTRIES / 2;
-
     private static final long QUICK_ROUND_NS = Duration.ofMillis(70).toNanos();
-
-    /** So much bulk pays for a round of its own, and does not wait for the beat. */
-    private static final int BULK_WORTH_A_ROUND = 128;
-
-    /** One of a client's requests, which is answered only when all of it has been through a batch. */
-    private static final int LEAST_BULK = 256;
 
     private record Waiting(Digest slot, Entries entry, List<Request.Seat> seats) {
         void release() {
@@ -93,7 +86,7 @@ final class OwnLane {
 
     /** Whether a full batch already waits. Checks then pause, which is what bounds the queues here. */
     boolean hasBatchWaiting(boolean inBulk) {
-        return (inBulk ? bulk : ordinary).size() >= BatchHeader.MAX_ENTRIES;
+        return (inBulk ? bulk : ordinary).size() >= self.host().threshold(Threshold.FULL_BATCH);
     }
 
     /** Seats a repeat of an entry that is already on its way, if it is. */
@@ -122,9 +115,11 @@ final class OwnLane {
         if (voting != null || !hasWork()) {
             return;
         }
-        boolean atOnce = Math.max(bulk.size(), bulkInLastBatch) >= BULK_WORTH_A_ROUND;
-        long earlyNs = certified == null || atOnce ? 0 : pace.untilNextNs(certified.startNs());
+        long earlyNs = certified == null ? 0 : pace.untilNextNs(certified.startNs());
         if (earlyNs <= 0) {
+            propose();
+        } else if (Math.max(bulk.size(), bulkInLastBatch) >= self.host().threshold(Threshold.BULK_WORTH_A_ROUND)) {
+            self.host().mark(Mark.SKIPPED_THE_BEAT);
             propose();
         } else if (!timerSet) {
             timerSet = true;
@@ -154,6 +149,7 @@ final class OwnLane {
                 cutRound = null;
                 CertifiedHeader proof = new CertifiedHeader(header, certificate);
                 replica.certify(proof);
+                self.host().mark(Mark.RECEIPTS_FROM_THE_CUT);
                 acknowledge(certified, proof);
             });
         }
@@ -241,10 +237,17 @@ final class OwnLane {
 
     private void propose() {
         List<Waiting> members = new ArrayList<>();
-        int mostInBulk = lastRoundNs < QUICK_ROUND_NS ? MOST_BULK : LEAST_BULK;
+        int full = self.host().threshold(Threshold.FULL_BATCH);
+        // Every voter must take the bulk in before it votes, so it gets half of a batch only while rounds are quick.
+        int half = Math.ceilDiv(full, 2);
+        int mostInBulk =
+                lastRoundNs < QUICK_ROUND_NS ? half : Math.min(half, self.host().threshold(Threshold.LEAST_BULK));
         bulkInLastBatch = Math.min(bulk.size(), mostInBulk);
-        move(ordinary, members, BatchHeader.MAX_ENTRIES - Math.min(bulk.size(), mostInBulk));
+        move(ordinary, members, full - bulkInLastBatch);
         move(bulk, members, mostInBulk);
+        if (!ordinary.isEmpty() || !bulk.isEmpty()) {
+            self.host().mark(Mark.FILLED_A_BATCH);
+        }
         Entries entries = Entries.concat(members.stream().map(Waiting::entry).toList());
         MerkleTree tree = entries.tree();
         Batch.Place place = new Batch.Place(replica.auction(), self.shard(), id);

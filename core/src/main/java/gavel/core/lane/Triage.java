@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.core.Host;
+import gavel.core.Threshold;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,9 +10,6 @@ import java.util.Map;
 final class Triage {
     private static final long WINDOW_NS = Duration.ofMillis(100).toNanos();
     private static final long SUSPICION_NS = Duration.ofSeconds(2).toNanos();
-
-    /** Entries of one account on one connection in a window, past which they are bulk. */
-    private static final int ORDINARY_ENTRIES = 32;
 
     /** By how many a sender's forgeries must outnumber its sound entries. */
     private static final int SUSPECT_SCORE = 16;
@@ -50,7 +48,7 @@ final class Triage {
         if (score(connection, account) >= SUSPECT_SCORE || score(connection, ANY_ACCOUNT) >= CONNECTION_SCORE) {
             return Intake.Kind.SUSPECT;
         }
-        return sent.merge(new Sender(connection, account), 1, Integer::sum) > ORDINARY_ENTRIES
+        return sent.merge(new Sender(connection, account), 1, Integer::sum) > host.threshold(Threshold.BURST)
                 ? Intake.Kind.BULK
                 : Intake.Kind.ORDINARY;
     }

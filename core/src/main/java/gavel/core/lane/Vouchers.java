@@ -1,6 +1,8 @@
 package gavel.core.lane;
 
+import gavel.core.Mark;
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
@@ -17,8 +19,6 @@ import java.util.TreeMap;
  * is left to 2q - n validators. A lane with a bad signature gets no further word, and everyone checks the rest of it.
  */
 final class Vouchers {
-    /** Fewer entries are not worth a message to every peer. */
-    private static final int ENTRIES_PER_MESSAGE = 1024;
 
     private static final long MIN_PERIOD_NS = Duration.ofMillis(80).toNanos();
     /** While messages are this frequent, it is worth waiting for the next. */
@@ -89,8 +89,10 @@ final class Vouchers {
         }
         if (nowNs - word.awaitedSinceNs > PATIENCE_NS) {
             word.distrustedUntilNs = nowNs + DISTRUST_NS;
+            return false;
         }
-        return nowNs >= word.distrustedUntilNs;
+        self.host().mark(Mark.AWAITED_WORD);
+        return true;
     }
 
     /** Takes each lane's batches in order. */
@@ -106,10 +108,11 @@ final class Vouchers {
     /** Gives the peers this process's word, if there is enough news. */
     void tell() {
         long nowNs = nowNs();
-        if (untoldEntries >= ENTRIES_PER_MESSAGE && nowNs - toldNs >= MIN_PERIOD_NS) {
+        if (untoldEntries >= self.host().threshold(Threshold.WORTH_VOUCHING) && nowNs - toldNs >= MIN_PERIOD_NS) {
             untoldEntries = 0;
             periodNs = nowNs - toldNs;
             toldNs = nowNs;
+            self.host().mark(Mark.GAVE_WORD);
             self.broadcast(message(false));
         }
     }
@@ -118,6 +121,7 @@ final class Vouchers {
     void ask() {
         if (nowNs() - askedNs >= ASK_PERIOD_NS) {
             askedNs = nowNs();
+            self.host().mark(Mark.ASKED_FOR_WORD);
             self.broadcast(message(true));
         }
     }

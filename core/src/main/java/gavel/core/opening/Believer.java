@@ -1,6 +1,8 @@
 package gavel.core.opening;
 
+import gavel.core.Mark;
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
@@ -19,7 +21,6 @@ import java.util.function.Consumer;
  * came while it waited.
  */
 final class Believer {
-    private static final int CHUNKS_PER_JOB = 128;
 
     private record Pending(ChunkState state, int sender) {}
 
@@ -49,7 +50,7 @@ final class Believer {
 
     private Optional<Job<?>> verify() {
         Map<Pending, Unsealed> taken = new LinkedHashMap<>();
-        while (!pending.isEmpty() && taken.size() < CHUNKS_PER_JOB) {
+        while (!pending.isEmpty() && taken.size() < self.host().threshold(Threshold.BELIEVER_JOB)) {
             Pending next = pending.removeFirst();
             parts.inbox()
                     .take(next.sender, next.state.id, Unsealed.class)
@@ -81,6 +82,7 @@ final class Believer {
         if (!witnessed || amounts.length != from.state.source.size()) {
             parts.turns().caught(from.sender);
         } else if (from.state.locked != null) {
+            self.host().mark(Mark.TRUSTED_AMOUNTS);
             parts.chunks().open(from.state, amounts);
             onOpen.accept(from.state);
         }

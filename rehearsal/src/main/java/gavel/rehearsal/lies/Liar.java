@@ -3,6 +3,7 @@ package gavel.rehearsal.lies;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Store;
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
@@ -10,10 +11,12 @@ import gavel.protocol.Cluster;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -24,6 +27,7 @@ public final class Liar implements Host {
     private final Host host;
     private final Map<Lie, Deceit> deceits = new ConcurrentSkipListMap<>();
     private final Map<Digest, SmugglersLane> lanes = new HashMap<>();
+    private final List<Deceit> schemes = new ArrayList<>();
 
     public Liar(Cluster cluster, Peer peer, SigningKey identity, Host honest) {
         this.forger = new Forger(cluster, peer, identity, honest);
@@ -35,9 +39,14 @@ public final class Liar implements Host {
         deceits.computeIfAbsent(lie, _ -> lie.toldBy(forger));
     }
 
+    /** Takes part in the cabal's schemes. {@code core} is the way in for the messages that other members pass on. */
+    public void join(Cabal cabal, BiConsumer<Peer, Message> core) {
+        schemes.addAll(cabal.enlist(forger, core));
+    }
+
     /** Call it on the core's thread with each message. It says whether the core is to hear that message too. */
     public boolean hears(Peer from, Message message) {
-        deceits.values().forEach(deceit -> deceit.hear(from, message));
+        all().forEach(deceit -> deceit.hear(from, message));
         return !(message instanceof LaneMessage.Voted voted
                 && lanes.containsKey(voted.auction())
                 && lanes.get(voted.auction()).take(from.validator(), voted));
@@ -59,7 +68,13 @@ public final class Liar implements Host {
 
     @Override
     public void send(List<Peer> to, Message message) {
-        send(List.copyOf(deceits.values()), to, message);
+        send(all(), to, message);
+    }
+
+    private List<Deceit> all() {
+        List<Deceit> all = new ArrayList<>(deceits.values());
+        all.addAll(schemes);
+        return all;
     }
 
     private void send(List<Deceit> left, List<Peer> to, Message message) {
@@ -98,5 +113,10 @@ public final class Liar implements Host {
     @Override
     public RandomGenerator random() {
         return host.random();
+    }
+
+    @Override
+    public int threshold(Threshold threshold) {
+        return host.threshold(threshold);
     }
 }

@@ -4,6 +4,7 @@ import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Validator;
 import gavel.crypto.sign.SigningKey;
+import gavel.rehearsal.lies.Cabal;
 import gavel.rehearsal.lies.Liar;
 import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Size;
@@ -15,17 +16,22 @@ import gavel.rehearsal.sim.world.Dice;
 import gavel.rehearsal.sim.world.Disk;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.rehearsal.sim.world.Network;
+import gavel.rehearsal.sim.world.Scale;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** A day's machines and the validators on them. It keeps liars and lost disks within what the design tolerates. */
 final class Fleet implements Machine.Operator {
     private final Keys keys;
     private final Size size;
     private final Plot plot;
+    private final Scale scale;
+    private final Cabal cabal;
     private final Witness witness;
     private final Agenda agenda;
     private final List<Machine> machines = new ArrayList<>();
@@ -34,10 +40,14 @@ final class Fleet implements Machine.Operator {
     /** The machines that have lost a disk, each with the last process that was seen to have refilled it. */
     private final Map<Machine, Optional<Validator>> unrefilled = new HashMap<>();
 
-    Fleet(Keys keys, Size size, Plot plot, Witness witness, Agenda agenda, Network network, Dice dice) {
+    Fleet(Keys keys, Size size, Plot plot, Scale scale, Witness witness, Agenda agenda, Network network, Dice dice) {
         this.keys = keys;
         this.size = size;
         this.plot = plot;
+        this.scale = scale;
+        SortedMap<Integer, SigningKey> pooled = new TreeMap<>();
+        plot.lies().keySet().forEach(liar -> pooled.put(liar, keys.identity(liar)));
+        this.cabal = new Cabal(pooled, plot.schemes());
         this.witness = witness;
         this.agenda = agenda;
         boolean showsUnsynced = dice.nextBoolean();
@@ -89,12 +99,13 @@ final class Fleet implements Machine.Operator {
         SigningKey identity = keys.identity(peer.validator());
         Liar liar = new Liar(keys.cluster(), peer, identity, host);
         boolean honest = witness.isHonest(machine);
-        if (!honest) {
-            liars.put(machine, liar);
-            plot.lies().getOrDefault(peer.validator(), List.of()).forEach(liar::adopt);
-        }
+        plot.lies().getOrDefault(peer.validator(), List.of()).forEach(liar::adopt);
         Validator validator =
                 new Validator(keys.cluster(), peer, identity, keys.share(peer.validator()), honest ? host : liar);
+        if (!honest) {
+            liars.put(machine, liar);
+            liar.join(cabal, validator::onMessage);
+        }
         validator.results().subscribe(auction -> witness.published(machine, validator, auction));
         return new Machine.Program(validator, (from, message) -> {
             witness.heard(machine, message);
@@ -102,6 +113,11 @@ final class Fleet implements Machine.Operator {
                 validator.onMessage(from, message);
             }
         });
+    }
+
+    @Override
+    public Scale scale() {
+        return scale;
     }
 
     @Override

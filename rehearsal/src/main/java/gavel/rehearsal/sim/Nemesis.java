@@ -6,6 +6,7 @@ import gavel.core.Peer;
 import gavel.core.message.Message;
 import gavel.protocol.close.Report;
 import gavel.protocol.quorum.Vote;
+import gavel.rehearsal.lies.Scheme;
 import gavel.rehearsal.sim.Faults.Kind;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda;
@@ -71,6 +72,10 @@ final class Nemesis implements Network.Tap {
         this.kinds = dice.some(possible, dice.between(2, possible.size()));
         network.tap(this);
         splitTwins();
+        // Liars are too few to make every quorum seem behind, so they need some honest validators that are.
+        if (plot.schemes().contains(Scheme.TAKE_TURNS)) {
+            dice.some(fleet.all(), fleet.all().size() / 3).forEach(machine -> machine.burden(200 * MS));
+        }
     }
 
     int faultCount() {

@@ -1,6 +1,7 @@
 package gavel.rehearsal.sim;
 
 import gavel.rehearsal.lies.Lie;
+import gavel.rehearsal.lies.Scheme;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.List;
@@ -9,21 +10,25 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Who is dishonest today.
  *
  * @param twinned the liars that run two processes with one identity, each heard by only some of the others
+ * @param schemes what all the liars do together
  */
-record Plot(SortedMap<Integer, List<Lie>> lies, SortedSet<Integer> twinned) {
+record Plot(SortedMap<Integer, List<Lie>> lies, SortedSet<Integer> twinned, List<Scheme> schemes) {
+    /** The schemes for an opening would spoil each other, so a plan has one. */
+    private static final List<List<Scheme>> PLANS = Stream.of(Scheme.FALSE_AMOUNTS, Scheme.RELAY, Scheme.TAKE_TURNS)
+            .map(scheme -> List.of(Scheme.FALSE_WORD, scheme))
+            .toList();
+
     static Plot draw(Size size, Dice dice) {
-        Plot plot = new Plot(new TreeMap<>(), new TreeSet<>());
-        int most = Math.min(size.tolerated(), size.spare());
+        Plot plot = new Plot(new TreeMap<>(), new TreeSet<>(), List.of());
+        int most = most(size);
         int count = most == 0 || dice.chance(0.5) ? 0 : dice.chance(0.4) ? most : dice.between(1, most);
-        List<Integer> validators =
-                IntStream.rangeClosed(1, size.validators()).boxed().toList();
-        // The log's first leaders are the lowest numbers, so those are often chosen.
-        for (int liar : dice.chance(0.4) ? validators.subList(0, count) : dice.some(validators, count)) {
+        for (int liar : choose(size, count, dice)) {
             plot.lies.put(liar, dice.some(List.of(Lie.values()), dice.between(1, 3)));
             if (dice.chance(0.25)) {
                 plot.twinned.add(liar);
@@ -32,8 +37,34 @@ record Plot(SortedMap<Integer, List<Lie>> lies, SortedSet<Integer> twinned) {
         return plot;
     }
 
+    /** Now and then, in place of this plot, as many liars as may be with one plan. Other lies would give them away, so they tell few. */
+    Plot orCabal(Size size, Dice dice) {
+        if (most(size) == 0 || !dice.chance(0.25)) {
+            return this;
+        }
+        Plot plot = new Plot(new TreeMap<>(), new TreeSet<>(), dice.pick(PLANS));
+        for (int liar : choose(size, most(size), dice)) {
+            plot.lies.put(liar, dice.some(List.of(Lie.values()), dice.chance(0.2) ? 1 : 0));
+        }
+        return plot;
+    }
+
+    private static int most(Size size) {
+        return Math.min(size.tolerated(), size.spare());
+    }
+
+    /** The log's first leaders are the lowest numbers, so those are often chosen. */
+    private static List<Integer> choose(Size size, int count, Dice dice) {
+        List<Integer> validators =
+                IntStream.rangeClosed(1, size.validators()).boxed().toList();
+        return dice.chance(0.4) ? validators.subList(0, count) : dice.some(validators, count);
+    }
+
     @Override
     public String toString() {
-        return lies.isEmpty() ? "no liars" : "liars " + lies + (twinned.isEmpty() ? "" : ", twins " + twinned);
+        return lies.isEmpty()
+                ? "no liars"
+                : "liars " + lies + (twinned.isEmpty() ? "" : ", twins " + twinned)
+                        + (schemes.isEmpty() ? "" : ", together " + schemes);
     }
 }

@@ -1,15 +1,24 @@
 package gavel.rehearsal.sim;
 
+import gavel.core.Mark;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.check.Violation;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /**
  * How one simulated day went.
  *
+ * @param marks how often honest processes took each path
  * @param fingerprint a hash of all traffic, the same whenever the seed is run on the same code
  */
-public record Report(long seed, Size size, Counts counts, long fingerprint, Optional<Violation> violation) {
+public record Report(
+        long seed,
+        Size size,
+        Counts counts,
+        SortedMap<Mark, Long> marks,
+        long fingerprint,
+        Optional<Violation> violation) {
     /**
      * What one or more days held, which shows that the invariants had something to judge.
      *
@@ -20,6 +29,7 @@ public record Report(long seed, Size size, Counts counts, long fingerprint, Opti
     public record Counts(
             long days,
             long daysWithLiars,
+            long daysWithCabals,
             long events,
             long faults,
             long settled,
@@ -28,12 +38,13 @@ public record Report(long seed, Size size, Counts counts, long fingerprint, Opti
             long receipts,
             long revealed,
             long longestRecoveryMs) {
-        public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Counts plus(Counts other) {
             return new Counts(
                     days + other.days,
                     daysWithLiars + other.daysWithLiars,
+                    daysWithCabals + other.daysWithCabals,
                     events + other.events,
                     faults + other.faults,
                     settled + other.settled,

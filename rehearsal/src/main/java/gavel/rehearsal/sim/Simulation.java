@@ -21,6 +21,7 @@ import gavel.rehearsal.sim.world.Agenda.Detail;
 import gavel.rehearsal.sim.world.Dice;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.rehearsal.sim.world.Network;
+import gavel.rehearsal.sim.world.Scale;
 import gavel.rehearsal.sim.world.Weather;
 import gavel.wire.Digest;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Simulation {
     private final Dice dice;
     private final Size size;
     private final Plot plot;
+    private final Scale scale;
     private final Keys keys;
     private final Agenda agenda;
     private final Network network;
@@ -58,15 +60,17 @@ public final class Simulation {
 
     private Simulation(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
         this.seed = seed;
-        dice = new Dice(seed).fork();
+        Dice root = new Dice(seed);
+        dice = root.fork();
         size = resize.apply(Size.of(seed, dice));
-        plot = Plot.draw(size, dice);
+        plot = Plot.draw(size, dice).orCabal(size, root.fork());
+        scale = Scale.draw(root.fork());
         keys = Keys.of(size);
         agenda = new Agenda(detail, trace);
         network = new Network(agenda, Weather.draw(dice), dice.fork());
         witness = new Witness(keys, plot.lies().keySet(), agenda);
         network.tap(witness);
-        fleet = new Fleet(keys, size, plot, witness, agenda, network, dice.fork());
+        fleet = new Fleet(keys, size, plot, scale, witness, agenda, network, dice.fork());
         nemesis = new Nemesis(size, plot, fleet, network, agenda, dice.fork());
         market = new Market(keys.cluster(), dice.fork());
         exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
@@ -91,7 +95,7 @@ public final class Simulation {
     }
 
     private void live() {
-        agenda.tell(() -> "seed " + seed + ": " + size + "; " + plot + "; " + network.weather());
+        agenda.tell(() -> "seed " + seed + ": " + size + "; " + plot + "; " + network.weather() + "; " + scale);
         openAccounts();
         long lastCloseNs = planAuctions();
         runUntil(planHealing(lastCloseNs), () -> false);
@@ -250,6 +254,7 @@ public final class Simulation {
         Report.Counts counts = new Report.Counts(
                 1,
                 plot.lies().isEmpty() ? 0 : 1,
+                plot.schemes().isEmpty() ? 0 : 1,
                 agenda.eventCount(),
                 nemesis.faultCount(),
                 sum(auction -> auction.isSettled() ? 1 : 0),
@@ -258,7 +263,7 @@ public final class Simulation {
                 sum(AuctionWatch::acknowledged),
                 sum(auction -> auction.inCut().size()),
                 recoveryNs / MS);
-        return new Report(seed, size, counts, network.fingerprint(), violation);
+        return new Report(seed, size, counts, scale.marks(), network.fingerprint(), violation);
     }
 
     private long sum(ToLongFunction<AuctionWatch> each) {

@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.core.Mark;
 import gavel.crypto.group.Group;
 import gavel.rehearsal.sim.Report.Counts;
 import java.util.ArrayList;
@@ -34,18 +35,31 @@ public final class Sweep {
             Counts counts,
             SortedMap<String, Long> daysBySize,
             long shardedDays,
+            SortedMap<Mark, Reach> reach,
             long slowestSeed,
             long failed,
             List<String> failures) {}
 
+    /** On how many days honest processes took a path, and how often in all. */
+    public record Reach(long days, long times) {
+        Reach plus(Reach other) {
+            return new Reach(days + other.days, times + other.times);
+        }
+    }
+
     private final SortedMap<String, Long> daysBySize = new TreeMap<>();
+    private final SortedMap<Mark, Reach> reach = new TreeMap<>();
     private final List<Report> failures = new ArrayList<>();
     private Counts counts = Counts.NONE;
     private long shardedDays;
     private long slowestSeed;
     private long failed;
 
-    private Sweep() {}
+    private Sweep() {
+        for (Mark mark : Mark.values()) {
+            reach.put(mark, new Reach(0, 0));
+        }
+    }
 
     /**
      * Simulates a range of seeds on several threads.
@@ -85,6 +99,7 @@ public final class Sweep {
             slowestSeed = report.seed();
         }
         counts = counts.plus(report.counts());
+        report.marks().forEach((mark, times) -> reach.merge(mark, new Reach(1, times), Reach::plus));
         daysBySize.merge(report.size().quorum() + " of " + report.size().validators(), 1L, Long::sum);
         shardedDays += report.size().shards() > 1 ? 1 : 0;
         if (report.violation().isPresent() && failed++ < LISTED) {
@@ -100,6 +115,7 @@ public final class Sweep {
                 counts,
                 daysBySize,
                 shardedDays,
+                reach,
                 slowestSeed,
                 failed,
                 failures.stream().map(Report::verdict).toList());

@@ -1,10 +1,13 @@
 package gavel.rehearsal.sim;
 
 import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
+import static gavel.rehearsal.sim.check.Invariant.CUT_VOTES_FOLLOW_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
 import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
+import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
+import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 
@@ -26,6 +29,11 @@ record PlantedBug(String name, String symptom, List<Integer> likelySeeds, List<P
                     .toList()
                     .get(next.certificate().votes().getFirst().boots().numbers().size()
                             - next.certificate().votes().size())""";
+
+    private static final String FORGERY_COUNTS = "(" + ONLY_THE_CUT_OPENS + "|" + RESULTS_MATCH_THE_MODEL + ")";
+
+    /** Wrong amounts make a wrong result if a quorum took the same ones, and otherwise none. */
+    private static final String MISLED = "(" + RESULTS_MATCH_THE_MODEL + "|" + PROGRESS + ": .* is not settled)";
 
     static final List<PlantedBug> ALL = List.of(
             bug("a receipt after one round", RECEIPTS_ARE_REVEALED, 7, 8, 27)
@@ -85,7 +93,43 @@ record PlantedBug(String name, String symptom, List<Integer> likelySeeds, List<P
             bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 31, 16, 26)
                     .in("core.opening.Unlocker", "parts.chunks().allHeld()", "auction.cut(self.shard()).isPresent()"),
             bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of", 6)
-                    .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""));
+                    .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
+            bug("one voucher too few", FORGERY_COUNTS, 1)
+                    .in(
+                            "core.lane.Vouchers",
+                            "sorted.length - self.cluster().overlap()",
+                            "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
+            bug("a word past a bad signature", FORGERY_COUNTS, 1)
+                    .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
+            bug("one witness too few", MISLED, 1)
+                    .in("core.opening.Believer", "self.cluster().overlap()", "self.cluster().overlap() - 1"),
+            bug("a witness counted twice", MISLED, 1)
+                    .in(
+                            "protocol.opening.Endorsement",
+                            "named.size() >= needed",
+                            "endorsed.endorsements.size() >= needed"),
+            bug("a vote on the cut for a batch past it", CUT_VOTES_FOLLOW_THE_CUT, 1)
+                    .in(
+                            "core.lane.CutVotes",
+                            ".header(tip.number(), tip.digest())",
+                            ".promises().stream().map(promise -> promise.header()).findFirst()")
+                    .in(
+                            "core.lane.Lanes",
+                            "CutVotes.send(self, replica, cut, auction.get().listing().closeNs() - 1);",
+                            "")
+                    .in(
+                            "core.lane.Lanes",
+                            "replica.cut(cut);",
+                            "CutVotes.send(self, replica, cut, auction.get().listing().closeNs() - 1); replica.cut(cut);"),
+            bug("a vote on the cut for another stamp", CUT_VOTES_FOLLOW_THE_CUT, 1)
+                    .in("core.lane.CutVotes", "tip.stampNs()", "timeNs"),
+            bug("an opener that hears those whom it has not asked", PROGRESS, 1)
+                    .in("core.opening.Canvass", "return askedNs.containsKey(validator);", "return true;")
+                    .in("core.opening.Canvass", "!hasAsked(validator) &&", "!askedNs.containsKey(validator) &&")
+                    .in(
+                            "core.opening.Attempt",
+                            "timesReplaced.merge(member, 1, Integer::sum); shares.remove(member);",
+                            ""));
 
     boolean isShownBy(String verdict) {
         return verdict.matches("[^:]*: " + symptom + ".*");

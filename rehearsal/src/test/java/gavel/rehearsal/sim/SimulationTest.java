@@ -21,6 +21,10 @@ class SimulationTest {
         Report.Counts counts = summary.counts();
         assertThat(counts.days()).isEqualTo(DAYS);
         assertThat(counts.daysWithLiars()).isPositive();
+        assertThat(counts.daysWithCabals()).isPositive();
+        assertThat(summary.reach())
+                .allSatisfy((mark, reach) ->
+                        assertThat(reach.days()).as("days with %s", mark).isPositive());
         assertThat(counts.faults()).isGreaterThan(3 * DAYS);
         assertThat(counts.settled()).isGreaterThan(DAYS);
         assertThat(counts.receipts()).isGreaterThan(20 * DAYS);

@@ -152,6 +152,7 @@ public final class AuctionWatch {
                 copies.add(new Copy(Objects.requireNonNull(bid), batch.rank(i)));
             }
         }
+        lanes.logged(shard, cut);
         copies.sort(Comparator.comparing(Copy::rank));
         cuts.put(shard, copies);
         receipts.stream().filter(receipt -> receipt.bid().shard() == shard).forEach(this::requireInCut);

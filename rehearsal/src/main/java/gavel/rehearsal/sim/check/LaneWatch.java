@@ -1,10 +1,12 @@
 package gavel.rehearsal.sim.check;
 
+import static gavel.rehearsal.sim.check.Invariant.CUT_VOTES_FOLLOW_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Every batch and every vote of one auction. It counts votes as they are sent, so it sees more than any owner does. */
 final class LaneWatch {
@@ -52,6 +55,9 @@ final class LaneWatch {
     private final Map<Digest, Watched> batches = new HashMap<>();
     private final Map<Place, Digest> certifiable = new HashMap<>();
 
+    /** By shard, the headers that say no more than its logged cut does. */
+    private final Map<Integer, Set<Digest>> afterTips = new HashMap<>();
+
     /** By disk, since a validator that loses its disk may rightly forget a seal that nobody heard of. */
     private final Map<Disk, Long> reportedAtNs = new HashMap<>();
 
@@ -65,6 +71,7 @@ final class LaneWatch {
     void sent(Machine from, LaneMessage message) {
         switch (message) {
             case LaneMessage.Voted voted when !liars.contains(from.peer().validator()) -> count(from, voted);
+            case LaneMessage.VotedOnCut voted when !liars.contains(from.peer().validator()) -> judge(from, voted);
             case LaneMessage.Sealed _ -> reportedAtNs.putIfAbsent(from.disk(), agenda.nowNs());
             default -> batchesIn(message).forEach(this::learn);
         }
@@ -103,6 +110,39 @@ final class LaneWatch {
             }
         }
         return found;
+    }
+
+    /** Call it after {@link #under}, which shows that the cut's batches exist. */
+    void logged(int shard, Cut cut) {
+        afterTips.put(
+                shard,
+                cut.tips().stream()
+                        .map(tip -> emptyHeaderAfter(shard, tip).digest())
+                        .collect(Collectors.toSet()));
+    }
+
+    private BatchHeader emptyHeaderAfter(int shard, Tip tip) {
+        BatchHeader last =
+                Objects.requireNonNull(batches.get(tip.digest())).batch.header();
+        return new BatchHeader(
+                sale.id(),
+                shard,
+                tip.lane(),
+                tip.number() + 1,
+                last.end(),
+                0,
+                Entries.NONE.tree().root(),
+                new BatchHeader.Link(tip.digest(), last.root(), tip.stampNs()));
+    }
+
+    private void judge(Machine voter, LaneMessage.VotedOnCut voted) {
+        Set<Digest> allowed = afterTips.get(voter.peer().shard());
+        CUT_VOTES_FOLLOW_THE_CUT.require(
+                allowed != null && allowed.contains(voted.header()),
+                () -> voter + " voted on the cut of " + sale
+                        + (allowed == null
+                                ? " before it was logged"
+                                : " for a batch or stamp that it does not end on"));
     }
 
     private static List<Batch> batchesIn(LaneMessage message) {

@@ -66,13 +66,14 @@ public final class Witness implements Network.Tap {
     public void sent(Machine from, List<Peer> to, Message message, byte[] bytes) {
         if (message instanceof LogMessage ofLog) {
             log.sent(from, ofLog);
-        } else if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
-            auction(ofLane.auction()).lanes().sent(from, ofLane);
         }
         if (isHonest(from)) {
-            // The sender may have committed the close entry in this very event.
+            // The sender may have committed a cut, or the close entry, in this very event.
             from.validator().ifPresent(validator -> log.inspect(from, validator));
             eavesdropper.sent(from, message, bytes);
+        }
+        if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
+            auction(ofLane.auction()).lanes().sent(from, ofLane);
         }
     }
 

@@ -1,8 +1,10 @@
 package gavel.rehearsal.sim.world;
 
 import gavel.core.Host;
+import gavel.core.Mark;
 import gavel.core.Peer;
 import gavel.core.Store;
+import gavel.core.Threshold;
 import gavel.core.message.Message;
 import gavel.rehearsal.sim.world.Machine.Program;
 import java.time.Duration;
@@ -111,7 +113,7 @@ final class Boot implements Host, Store {
 
     @Override
     public void send(List<Peer> to, Message message) {
-        machine.network.send(machine, to, message);
+        machine.send(to, message);
     }
 
     @Override
@@ -136,6 +138,16 @@ final class Boot implements Host, Store {
     @Override
     public RandomGenerator random() {
         return secrets;
+    }
+
+    @Override
+    public int threshold(Threshold threshold) {
+        return machine.operator.scale().of(threshold);
+    }
+
+    @Override
+    public void mark(Mark mark) {
+        machine.operator.scale().mark(mark);
     }
 
     @Override

@@ -4,6 +4,7 @@ import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Validator;
 import gavel.core.message.Message;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -21,6 +22,8 @@ public final class Machine {
     public interface Operator {
         Program load(Machine machine, Host host);
 
+        Scale scale();
+
         /** Called after each event that ran on the machine. */
         void inspect(Machine machine, Validator validator);
 
@@ -37,6 +40,7 @@ public final class Machine {
     private Disk disk;
     private final NavigableMap<Long, Long> clockAheadNsFrom = new TreeMap<>(Map.of(0L, 0L));
     private boolean diskFull;
+    private long leastBacklogNs;
     private @Nullable Boot boot;
 
     public Machine(Peer peer, String name, Disk disk, Agenda agenda, Network network, Operator operator, Dice dice) {
@@ -128,6 +132,11 @@ public final class Machine {
         disk = replacement;
     }
 
+    /** As if it had other work all day, which is not simulated: its heartbeats report at least this backlog. */
+    public void burden(long backlogNs) {
+        leastBacklogNs = backlogNs;
+    }
+
     /** From now on no sync ends. */
     public void fillDisk() {
         diskFull = true;
@@ -153,6 +162,15 @@ public final class Machine {
 
     boolean diskFull() {
         return diskFull;
+    }
+
+    void send(List<Peer> to, Message message) {
+        network.send(
+                this,
+                to,
+                message instanceof Message.Heartbeat beat && beat.backlogNs() < leastBacklogNs
+                        ? new Message.Heartbeat(beat.wallNs(), beat.active(), leastBacklogNs, beat.resting())
+                        : message);
     }
 
     void receive(Peer from, Message message) {

@@ -1,0 +1,40 @@
+package gavel.rehearsal.lies;
+
+import gavel.core.Peer;
+import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
+import gavel.protocol.opening.Cents;
+import gavel.protocol.opening.Endorsement;
+import gavel.protocol.opening.Testimony;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sends a chunk's amounts as soon as it is combined, so that they come before the true ones. Every member signs them. */
+record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
+    @Override
+    public void hear(Peer from, Message message) {
+        switch (message) {
+            case OpeningMessage.Proved proved -> announce(proved, proved.testimony());
+            case OpeningMessage.Whole whole -> whole.testimony().ifPresent(testimony -> announce(whole, testimony));
+            default -> {}
+        }
+    }
+
+    private void announce(OpeningMessage.OfChunk about, Testimony testimony) {
+        long[] amounts = new long[testimony.openable().size()];
+        Arrays.fill(amounts, 1);
+        Cents cents = Cents.of(amounts);
+        List<Endorsement> witnesses = new ArrayList<>(
+                cabal.endorse(cents.statement(about.auction(), forger.peer().shard(), about.chunk())));
+        // They are too few, so it often pads them: with a repeat, or with a signature under another's name.
+        if (forger.random().nextBoolean()) {
+            Endorsement first = witnesses.getFirst();
+            int named = forger.random().nextBoolean()
+                    ? first.validator()
+                    : forger.shard().getFirst().validator();
+            witnesses.add(new Endorsement(named, first.signature()));
+        }
+        forger.broadcast(new OpeningMessage.Unsealed(about.auction(), about.chunk(), cents, witnesses));
+    }
+}

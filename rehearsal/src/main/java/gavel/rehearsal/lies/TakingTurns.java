@@ -1,0 +1,70 @@
+package gavel.rehearsal.lies;
+
+import gavel.core.Peer;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMessage;
+import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.opening.Blind;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Form;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Does no work on an opening, and gives each sign that could make the others wait afresh, one turn after the member before. */
+final class TakingTurns implements Deceit {
+    /** Just inside the time for which a general backlog excuses an opener. */
+    private static final Duration TURN = Duration.ofMillis(4_900);
+
+    /** Enough to count as a backlog, and too little to be passed over for. */
+    private static final Duration BACKLOG = Duration.ofMillis(200);
+
+    private final Forger forger;
+    private final int place;
+    private final Set<Digest> closed = new HashSet<>();
+    private final Map<Digest, Message> blinds = new HashMap<>();
+
+    /** @param place among the members, from 1 */
+    TakingTurns(Forger forger, int place) {
+        this.forger = forger;
+        this.place = place;
+    }
+
+    @Override
+    public void hear(Peer from, Message message) {
+        if (message instanceof LaneMessage.Sealed sealed && closed.add(sealed.auction())) {
+            forger.host().after(TURN.multipliedBy(place), () -> takeTurn(sealed));
+        }
+    }
+
+    @Override
+    public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
+        switch (message) {
+            case OpeningMessage _ -> {}
+            case LogMessage.Submit(Command.PublishBlind(Blind blind))
+            when blind.validator() == forger.peer().validator() -> blinds.put(blind.auction(), message);
+            case Message.Heartbeat beat ->
+                onward.accept(to, new Message.Heartbeat(beat.wallNs(), beat.active(), BACKLOG.toNanos(), false));
+            default -> onward.accept(to, message);
+        }
+    }
+
+    private void takeTurn(LaneMessage.Sealed sealed) {
+        Optional.ofNullable(blinds.get(sealed.auction())).ifPresent(forger::broadcast);
+        Stream<ChunkId> ofLanes = sealed.tips().stream()
+                .flatMap(tip -> ChunkId.covering(
+                        Optional.of(tip.header().lane()), tip.header().end())
+                        .stream());
+        Stream.concat(Stream.of(ChunkId.first(Optional.empty())), ofLanes)
+                .forEach(chunk -> forger.broadcast(new OpeningMessage.Ask(sealed.auction(), chunk, Form.BLINDED)));
+    }
+}
