@@ -110,9 +110,10 @@ public final class LoadHost implements AutoCloseable {
                 System.gc();
                 stopHeapGrowth();
             }
-            List<HistoryRow> history = replay.run(day.endsMs());
+            replay.run(day.endsMs());
             List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
             Optional<CertifiedResult> result = watch.result();
+            List<HistoryRow> history = replay.history();
             Aftermath after = new Aftermath(observer.client().reader(), slice(), traders, clock);
             List<HistoryRow> answers =
                     result.map(known -> after.finalAnswers(history, known)).orElse(history);

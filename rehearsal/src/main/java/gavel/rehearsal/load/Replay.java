@@ -60,13 +60,17 @@ final class Replay {
     }
 
     /** Returns once every row has its answer, or at {@code endsMs}. */
-    List<HistoryRow> run(long endsMs) throws InterruptedException {
+    void run(long endsMs) throws InterruptedException {
         for (int from = 0, to; from < bids.size() && bids.get(from).atMs() <= endsMs; from = to) {
             to = endOfRun(from);
             clock.sleepUntilMs(bids.get(from).atMs());
             send(from, to);
         }
         var _ = unanswered.await(endsMs - clock.nowMs(), TimeUnit.MILLISECONDS);
+    }
+
+    /** The answers so far. This takes every core, so it must not run while validators on this machine open the bids. */
+    List<HistoryRow> history() {
         return IntStream.range(0, bids.size()).parallel().mapToObj(this::row).toList();
     }
 
