@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Sends entries to one auction and shard until each has a verified receipt, or cannot get one. Thread-safe. */
@@ -26,6 +27,9 @@ public final class Bidding {
     /** A request is answered whole, and a validator lets one account's crowd of entries wait, so a crowd goes alone. */
     private static final int CROWD = 16;
 
+    /** A request costs a validator more than the bid in it does, so a busy sender's entries wait this long to share one. */
+    private static final long SPACING_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final Client client;
     private final Digest auction;
     private final long closeNs;
@@ -33,8 +37,10 @@ public final class Bidding {
     private final Links links;
     private final String url;
 
-    /** What was sent since the loop last ran, and so no more than the caller already holds in memory. */
+    /** What was sent since the last request, and so no more than the caller already holds in memory. */
     private List<Parcel> queued = new ArrayList<>();
+
+    private long flushedNs = System.nanoTime() - SPACING_NS;
 
     Bidding(Client client, Digest auction, long closeNs, int shard) {
         this.client = client;
@@ -64,7 +70,7 @@ public final class Bidding {
         if (parcels.size() >= CROWD) {
             links.loop().execute(() -> deliver(parcels));
         } else if (enqueue(parcels)) {
-            links.loop().execute(this::flush);
+            links.loop().execute(this::flushSoon);
         }
         return fates;
     }
@@ -151,7 +157,17 @@ public final class Bidding {
         return first;
     }
 
+    private void flushSoon() {
+        long earlyNs = flushedNs + SPACING_NS - System.nanoTime();
+        if (earlyNs > 0) {
+            var _ = links.loop().after(earlyNs, this::flush);
+        } else {
+            flush();
+        }
+    }
+
     private void flush() {
+        flushedNs = System.nanoTime();
         List<Parcel> parcels;
         synchronized (this) {
             parcels = queued;

@@ -103,7 +103,8 @@ final class Delivery {
         Attempt attempt = new Attempt(link.validator(), System.nanoTime(), bidding.untilCloseNs(), open);
         flying.add(attempt);
         long patienceNs = reputation.patienceNs();
-        schedule(bolder(patienceNs) * 2 / 3, () -> onSlow(attempt, patienceNs));
+        // No ping before a receipt is due, however near the close: every client would send them, at the peak.
+        schedule(patienceNs * 5 / 6, () -> onSlow(attempt, patienceNs));
         link.call(bidding.call(Parcel.bytes(open)))
                 .onSuccess(reply -> onReply(attempt, reply))
                 .onFailure(_ -> {

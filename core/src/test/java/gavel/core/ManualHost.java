@@ -13,6 +13,7 @@ public final class ManualHost extends VirtualHost {
     public record Sent(List<Peer> to, Message message) {}
 
     public final List<Sent> sent = new ArrayList<>();
+    public final List<Duration> holds = new ArrayList<>();
     public boolean diskStalled;
 
     private final List<Runnable> unsynced = new ArrayList<>();
@@ -78,5 +79,10 @@ public final class ManualHost extends VirtualHost {
     @Override
     public void afterSync(Runnable action) {
         unsynced.add(action);
+    }
+
+    @Override
+    public void holdBackground(Duration time) {
+        holds.add(time);
     }
 }

@@ -18,6 +18,7 @@ public final class Link {
     /** Longer than any honest validator holds a request. */
     private static final long WATCH_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LONGEST_WAIT_MS + 5_000);
 
+    private static final long SIGN_OF_LIFE_NS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final int PING_BYTES = 8;
     private static final int MAX_REPLY_BYTES = 64 << 20;
     private static final CharSequence WIRE = HttpHeaders.createOptimized(Urls.WIRE_TYPE);
@@ -29,6 +30,7 @@ public final class Link {
     private int bytesInFlight;
     private int callsInFlight;
     private long pingedNs = System.nanoTime();
+    private long answeredNs = pingedNs - SIGN_OF_LIFE_NS;
     private boolean pinging;
     private boolean mute;
     private boolean stirred;
@@ -67,12 +69,15 @@ public final class Link {
                 });
     }
 
-    /** Asks for a sign of life, unless it is already waiting for one. */
+    /** Asks for a sign of life, unless it is waiting for one or has just had one. Pings are load too. */
     void ping() {
-        if (isOpen() && !pinging) {
+        if (isOpen() && !pinging && System.nanoTime() - answeredNs >= SIGN_OF_LIFE_NS) {
             pinging = true;
             pingedNs = System.nanoTime();
-            connection.result().ping(Buffer.buffer(new byte[PING_BYTES])).onComplete(_ -> heard());
+            connection.result().ping(Buffer.buffer(new byte[PING_BYTES])).onComplete(_ -> {
+                answeredNs = System.nanoTime();
+                heard();
+            });
         }
     }
 

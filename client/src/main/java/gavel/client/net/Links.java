@@ -25,7 +25,7 @@ public final class Links {
      * With this much in flight on every connection, a burst spreads to another validator. A smaller one is over sooner
      * than a handshake.
      */
-    private static final int BUSY_BYTES = 1536 * Entries.SIZE;
+    private static final int BUSY_BYTES = 768 * Entries.SIZE;
 
     /** When a validator dies, all its clients lose a connection at once, and must not all dial at once. */
     private static final long REPLACE_STANDBY_NS = TimeUnit.SECONDS.toNanos(30);

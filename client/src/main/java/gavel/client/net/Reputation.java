@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  */
 public final class Reputation {
     private static final long MS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long FIRST_PATIENCE_NS = 200 * MS;
+    private static final long FIRST_PATIENCE_NS = 250 * MS;
     private static final long PATIENCE_MARGIN_NS = 20 * MS;
     private static final long MOST_PATIENCE_NS = 1_000 * MS;
     private static final long FIRST_PROBE_NS = 500 * MS;

@@ -263,6 +263,7 @@ final class OwnLane {
         Round receipted = certified;
         voting = null;
         lastRoundNs = self.host().monotonicNs() - round.startNs();
+        pace.rounded(lastRoundNs);
         certified = round;
         last = certificate;
         replica.certify(certificate);

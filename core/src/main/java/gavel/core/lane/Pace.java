@@ -15,6 +15,7 @@ final class Pace {
     private static final long FASTEST_NS = Duration.ofMillis(30).toNanos();
     private static final long SLOWEST_NS = 8 * FASTEST_NS;
     private static final long NEAR_NS = Duration.ofSeconds(10).toNanos();
+    private static final long CRUSH_NS = Duration.ofSeconds(6).toNanos();
     private static final long SPRINT_NS = Duration.ofMillis(1500).toNanos();
 
     /** Checking certificates may take one part in this many of the core thread's time. */
@@ -26,6 +27,7 @@ final class Pace {
     private final int lanes;
     private final long closeNs;
     private long voteNs;
+    private long usualRoundNs;
 
     Pace(Host host, int lanes, long closeNs) {
         this.closeNs = closeNs;
@@ -37,6 +39,19 @@ final class Pace {
     void checked(int proposals, long tookNs) {
         long eachNs = Math.min(tookNs / Math.max(proposals, 1), SLOWEST_NS / lanes / PARTS);
         voteNs += (eachNs - voteNs) * Math.min(proposals, SMOOTHING / 8) / SMOOTHING;
+    }
+
+    /**
+     * Records how long this process's own round took. A slow one in the last seconds means that the machines are full, so
+     * share work stops for a moment. It can be done after the close, and a bid cannot.
+     */
+    void rounded(long tookNs) {
+        long leftNs = closeNs - host.wallNs();
+        if (leftNs > CRUSH_NS) {
+            usualRoundNs += (Math.min(tookNs, SLOWEST_NS) - usualRoundNs) / SMOOTHING;
+        } else if (leftNs > 0 && tookNs > Math.max(FASTEST_NS, usualRoundNs) * 5 / 4) {
+            host.holdBackground(Duration.ofNanos(Math.min(3 * tookNs, leftNs)));
+        }
     }
 
     long beatNs() {

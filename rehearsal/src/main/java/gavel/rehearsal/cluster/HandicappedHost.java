@@ -51,6 +51,11 @@ record HandicappedHost(Host real, Supplier<Handicap> handicap) implements Host {
     }
 
     @Override
+    public void holdBackground(Duration time) {
+        real.holdBackground(time);
+    }
+
+    @Override
     public int workers() {
         return real.workers();
     }

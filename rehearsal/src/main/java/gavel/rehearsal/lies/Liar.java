@@ -106,6 +106,11 @@ public final class Liar implements Host {
     }
 
     @Override
+    public void holdBackground(Duration time) {
+        host.holdBackground(time);
+    }
+
+    @Override
     public int workers() {
         return host.workers();
     }

@@ -1,0 +1,39 @@
+package gavel.core.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.ManualHost;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private static final long MS = 1_000_000;
+
+    private final ManualHost host = new ManualHost();
+    private final Pace pace = new Pace(host, 21, host.wallNs() + 60_000 * MS);
+
+    @Test
+    void oneCheckEndsJustAheadOfEachSlowBeat() {
+        host.runMs(40);
+        long checkNs = host.wallNs() + pace.untilCheckNs();
+        assertThat(pace.beatNs() - Math.floorMod(checkNs, pace.beatNs())).isEqualTo(pace.beatNs() / 8);
+    }
+
+    @Test
+    void shareWorkStopsOnlyForUnusuallySlowRoundsJustBeforeTheClose() {
+        for (int round = 0; round < 500; round++) {
+            pace.rounded(80 * MS);
+        }
+        pace.rounded(200 * MS);
+        host.runMs(57_000);
+        pace.rounded(90 * MS);
+        assertThat(host.holds).isEmpty();
+
+        pace.rounded(120 * MS);
+        host.runMs(2_900);
+        pace.rounded(120 * MS);
+        host.runMs(200);
+        pace.rounded(120 * MS);
+        assertThat(host.holds).containsExactly(Duration.ofMillis(360), Duration.ofMillis(100));
+    }
+}
