@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -33,10 +32,6 @@ final class Delivery {
 
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
     private static final long LISTING_LAG_NS = 2_000 * MS;
-
-    private static final long BOLDEST_NS = 40 * MS;
-    private static final long SHORTEST_PAUSE_NS = 20 * MS;
-    private static final long LONGEST_PAUSE_NS = 500 * MS;
 
     /** After this many times the usual patience, a hedge needs no credit: no validator can sit on a bid. */
     private static final int LIMIT_OF_PATIENCE = 3;
@@ -55,6 +50,7 @@ final class Delivery {
     private final Bidding bidding;
     private final Links links;
     private final Reputation reputation;
+    private final Waits waits;
     private final long startNs = System.nanoTime();
     private final long giveUpNs;
     private final List<Attempt> flying = new ArrayList<>(2);
@@ -70,8 +66,6 @@ final class Delivery {
     private int hedges;
 
     private long timerDueNs;
-    private int pauses;
-    private int backOffs;
     private int scoutings;
     private int ownDelays;
 
@@ -85,6 +79,7 @@ final class Delivery {
         this.bidding = bidding;
         this.links = bidding.links();
         this.reputation = links.reputation();
+        this.waits = new Waits(bidding);
         this.open = parcels;
         this.giveUpNs = startNs + Math.max(0, bidding.untilCloseNs()) + GRACE_NS;
     }
@@ -96,7 +91,7 @@ final class Delivery {
         Optional<Link> chosen = links.choose(asked());
         if (chosen.isEmpty()) {
             tried = ValidatorSet.NONE;
-            pause();
+            schedule(waits.nextPauseNs(), this::attempt);
             return;
         }
         Link link = chosen.get();
@@ -133,12 +128,6 @@ final class Delivery {
         return opening.isPresent();
     }
 
-    /** Near the close, leaves time for two more tries. */
-    private long bolder(long waitNs) {
-        long leftNs = bidding.untilCloseNs();
-        return leftNs > BOLDEST_NS ? Math.min(waitNs, Math.max(BOLDEST_NS, leftNs / 3)) : waitNs;
-    }
-
     /** Those that must not get the next attempt. */
     private ValidatorSet asked() {
         ValidatorSet asked = tried;
@@ -153,7 +142,7 @@ final class Delivery {
         if (!reputation.hasServed(attempt.validator(), System.nanoTime() - patienceNs / 3)) {
             links.pingAll();
         }
-        schedule(bolder(patienceNs / 3), () -> onLate(attempt, patienceNs));
+        schedule(waits.bolder(patienceNs / 3), () -> onLate(attempt, patienceNs));
     }
 
     private void onLate(Attempt attempt, long patienceNs) {
@@ -163,7 +152,7 @@ final class Delivery {
         if (System.nanoTime() - timerDueNs > patienceNs / 6 && ++ownDelays <= MOST_OWN_DELAYS) {
             // This thread is behind, so the answer may be waiting in its socket.
             onSlow(attempt, patienceNs);
-        } else if (links.findMute(bolder(patienceNs / 3)).has(attempt.validator())
+        } else if (links.findMute(waits.bolder(patienceNs / 3)).has(attempt.validator())
                 || reputation.judgeSilence(attempt.validator(), attempt.sentNs())) {
             attempt();
         } else if (isOverdue(attempt) || isWorthHedging()) {
@@ -310,7 +299,7 @@ final class Delivery {
             tried = tried.with(attempt.validator());
             attempt();
         } else if (!isOver()) {
-            backOff(retryAfterMs * MS);
+            schedule(waits.nextBackOffNs(retryAfterMs * MS), this::attempt);
             if (!examined) {
                 examined = true;
                 examine(open, _ -> isOver());
@@ -331,29 +320,10 @@ final class Delivery {
             return;
         }
         if (reputation.shunned().size() > bidding.cluster().quorum() && tried.size() >= WITNESSES_OF_CLOSE) {
-            pause();
+            schedule(waits.nextPauseNs(), this::attempt);
         } else {
             attempt();
         }
-    }
-
-    private void pause() {
-        long pauseNs = Math.min(LONGEST_PAUSE_NS, SHORTEST_PAUSE_NS << Math.min(pauses++, 5));
-        schedule(bolder(jittered(pauseNs)), this::attempt);
-    }
-
-    /**
-     * Past capacity the refused pile up, and refusing them all again and again would take the validators from their
-     * work. So each wait is twice the last, and only the first is cut very short by the close.
-     */
-    private void backOff(long hintNs) {
-        long waitNs = Math.clamp(hintNs, SHORTEST_PAUSE_NS, LONGEST_PAUSE_NS) << Math.min(backOffs, 5);
-        long boundNs = backOffs++ == 0 ? bolder(waitNs) : Math.max(LONGEST_PAUSE_NS, bidding.untilCloseNs() / 2);
-        schedule(jittered(Math.min(waitNs, boundNs)), this::attempt);
-    }
-
-    private static long jittered(long mostNs) {
-        return ThreadLocalRandom.current().nextLong(mostNs / 2, mostNs);
     }
 
     private void schedule(long delayNs, Runnable action) {
