@@ -5,6 +5,7 @@ import gavel.core.Validator;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.rehearsal.sim.cast.Keys;
@@ -28,6 +29,7 @@ public final class Witness implements Network.Tap {
     private final Map<Digest, AuctionWatch> auctions = new LinkedHashMap<>();
     private final LogWatch log;
     private final Eavesdropper eavesdropper;
+    private final OpenerWatch openers = new OpenerWatch();
 
     /** @param liars the validators that are dishonest at any time in the day */
     public Witness(Keys keys, Set<Integer> liars, Agenda agenda) {
@@ -71,6 +73,9 @@ public final class Witness implements Network.Tap {
             // The sender may have committed a cut, or the close entry, in this very event.
             from.validator().ifPresent(validator -> log.inspect(from, validator));
             eavesdropper.sent(from, message, bytes);
+            if (message instanceof OpeningMessage.Propose propose) {
+                openers.sent(from, propose);
+            }
         }
         if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
             auction(ofLane.auction()).lanes().sent(from, ofLane);
