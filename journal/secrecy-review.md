@@ -156,6 +156,9 @@ The release's export and store still verify (`ReleasesTest`), and the audit uses
 
 ## Still open
 
+The two points on the simulator, and the one on votes on the cut, have [since been met](simulator.md#reaching-a-rush-and-liars-who-act-together),
+except that nothing searches for new ways to collude.
+
 - Simulated days are too small to reach the 1,024 entries at which a validator gives its word on signatures, so the
   simulator never takes that path. With the thresholds lowered by hand, seeds 710000 to 710599 took 35,197 batches on others'
   word, and every invariant held.

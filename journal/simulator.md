@@ -107,6 +107,36 @@ one that binds a validator whom the quorum needs.
   both deposits stayed held. The deposit is now freed once a quorum's comparisons of heights show that they hold the tip, which is
   what a receipt shows too.
 
+## Reaching a rush, and liars who act together
+
+A review found that no simulated day reached the 1,024 entries at which a validator vouches, and found by hand three stalls
+that the simulator had missed, because each needs several liars with one plan.
+
+**Lower the thresholds, not raise the load.** A day has about 140 entries and costs about a core-second, so days of many thousands
+were not tried. One divisor for all sizes was dropped on paper: they run from 32 to 32,768, and a burst must shrink 16 times where
+"far behind" must shrink over a thousand. The `Host` now gives each of eleven, and the simulator draws each alone. Vouching shows
+in the traffic, but trusting does not, so the core marks its paths. In seeds 2001 to 3383 honest processes took 55,532 batches on
+others' word, on 716 days, and skipped the beat 1,464 times, on 274. Those 1,383 days took 0.8 s each on one thread of a busy machine.
+
+**Four schemes.** Each was judged by whether it catches a planted bug. The days are those tried in order, among the kind named.
+
+| planted bug | caught on | of |
+| --- | --- | --- |
+| one voucher too few | 3 | 20 days, all but one with a cabal |
+| a word past a bad signature | 2 | 19 days of any kind |
+| one witness too few; a witness counted twice | 3 each | 5 days, all but one with `false_amounts` |
+| a vote on the cut for a batch past it; for another stamp | 29; 34 | 36 days of any kind |
+| the first stall, an opener that hears the unasked | 3 | 5 days, all but one with `relay` and two liars |
+| the second and third, waits that liars renew | 3 each | 10 days of 14 of 21 with `take_turns` |
+
+Two guesses were wrong. We expected too few witnesses to give a wrong result. Mostly the validators took different amounts and
+signed no result at all, so that test accepts either. And we expected the 30 s deadline to do for the first stall. The patched days
+did spin, and three had not reached it after 200 s of real time, so an opener's 101st round on one chunk now fails the day.
+
+The last two stalls need an honest validator with a backlog, and simulated jobs are too short to build one. On those days a third of
+the machines simply report 200 ms. With the real code, the slowest of 35 such days of 14 of 21 had its results 16 s after healing: two waits of
+5 s, and then about 2 s for each of three auctions.
+
 ## The sweeps
 
 | commit | days | failures |
