@@ -107,6 +107,41 @@ one run of three: patience was at its cap of 1 s, the credit was short of 880, a
 patience, after the close. A late bid is now copied once half its time to the close is gone. That missed none in three runs,
 nor did `kill_entry` on 21 real processes with 45,000 bids and a client for each account.
 
+## The 195 missed bids
+
+On 21 machines with 40,000 clients, 7 validators were paused 3 s before the close, and the rest were slow for a second or two.
+One load host missed 195 bids, spread evenly as one busy client's would be. With the 7 killed, none was missed. The record
+did not hold that client's state, so the cause is inferred from a model that gives the same symptom.
+
+It was too rare for the TLS harness. So `Delivery`, `Links`, `Link` and `Reputation` ran in a throwaway model with a virtual
+clock, thousands of seeded clients in seconds. For 1 to 3 s a handshake takes 300 to 600 ms, a ping 40 to 250 and a receipt
+200 to 800. The model's validators do not slow down under the clients' load. Its traces showed this:
+
+1. Both standing connections are paused, so the client dials and finds live validators.
+2. The paused ones' old, short waits hold the median down, so the live ones are shunned for being slow. Some also refuse.
+3. Late receipts then lift patience to between 0.7 and 1 s.
+4. With no good connection, every bid waits two thirds of that, and then double, for a handshake with a paused validator.
+   Five or six live connections stand idle. A waiting bid sent no probe, and did not notice a pardon.
+
+A killed validator refuses the connection at once, so step 4 needs a paused one. We had suspected the cap on the mute and the
+400 ms between pings. Neither had to change.
+
+Now a shunned validator whose last deed was a receipt is used before any handshake. And a bid that waits for a handshake
+looks every 25 ms for a connection that has come back, and sends the probes that are due. Each row is 3,000 clients at 100
+requests a second, before and after. Missed bids are those due from 3 s to 1 s before the close. Pings include probes.
+
+| day | missed | most of one client | pings a client | dials a client | copies of a bid |
+| --- | --- | --- | --- | --- | --- |
+| calm | 0, 0 | | 0, 0 | 0, 0 | 1.00, 1.00 |
+| slow | 0, 0 | | 3.8, 3.8 | 0.74, 0.71 | 1.10, 1.10 |
+| 7 paused | 0, 0 | | 2.7, 2.7 | 0.31, 0.31 | 1.03, 1.03 |
+| 7 paused, slow | 18, 0 | 18, 0 | 10.6, 8.8 | 3.7, 3.0 | 1.17, 1.16 |
+| 7 paused, twice as slow | 30, 0 | 13, 0 | 19.3, 17.9 | 8.4, 7.9 | 1.60, 1.58 |
+| 7 paused, slow, each live one refusing a quarter of the time | 996, 36 | 86, 16 | 20.3, 18.0 | 7.4, 6.5 | 1.41, 1.42 |
+
+At 1 and 10 requests a second, a slow day had no more pings or dials, and half a percent more copies at most. The last row is
+not cured. In the worst trace left, the client's only two live validators kept refusing, and five of six dials met paused ones.
+
 ## Wrong guesses
 
 The first runs collapsed, with every validator shunned and bids lost even in the calm. We blamed a storm of handshakes,

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +39,9 @@ final class Delivery {
 
     /** Time is cheap until the close nears, and a handshake or a third copy is dear to a cluster that is merely slow. */
     private static final long LONG_WAIT_NS = 1_500 * MS;
+
+    /** How often a delivery with no connection to use looks for one. Looking sends nothing but probes that are due. */
+    private static final long LOOK_NS = 25 * MS;
 
     private static final int MOST_DOUBLINGS = 3;
     private static final int MOST_OWN_DELAYS = 16;
@@ -61,6 +65,7 @@ final class Delivery {
 
     private ValidatorSet busy = ValidatorSet.NONE;
     private Loop.Timer timer = Loop.Timer.NONE;
+    private Loop.Timer look = Loop.Timer.NONE;
 
     /** How many copies went out while a validator was merely slow. */
     private int hedges;
@@ -85,7 +90,8 @@ final class Delivery {
     }
 
     void attempt() {
-        if (isOver() || (!links.hasOpen(asked()) && scout())) {
+        look.cancel();
+        if (isOver() || (!links.hasServing(asked()) && scout())) {
             return;
         }
         Optional<Link> chosen = links.choose(asked());
@@ -100,6 +106,9 @@ final class Delivery {
         long patienceNs = reputation.patienceNs();
         // No ping before a receipt is due, however near the close: every client would send them, at the peak.
         schedule(patienceNs * 5 / 6, () -> onSlow(attempt, patienceNs));
+        if (!link.isOpen() && !links.hasServing(asked())) {
+            lookOut(() -> !link.isOpen());
+        }
         link.call(bidding.call(Parcel.bytes(open)))
                 .onSuccess(reply -> onReply(attempt, reply))
                 .onFailure(_ -> {
@@ -119,6 +128,7 @@ final class Delivery {
                 attempt();
             });
             Loop.Timer waiting = timer;
+            lookOut(() -> timer.equals(waiting));
             any.onComplete(_ -> {
                 if (timer.equals(waiting)) {
                     attempt();
@@ -126,6 +136,25 @@ final class Delivery {
             });
         });
         return opening.isPresent();
+    }
+
+    /**
+     * The awaited handshake may be with a paused validator. Meanwhile another delivery's may end, or a validator that was
+     * mute or shunned come back.
+     */
+    private void lookOut(BooleanSupplier stranded) {
+        look.cancel();
+        look = links.loop().after(LOOK_NS, () -> {
+            if (!stranded.getAsBoolean()) {
+                return;
+            }
+            if (links.hasServing(asked())) {
+                attempt();
+            } else {
+                links.probeIfDue();
+                lookOut(stranded);
+            }
+        });
     }
 
     /** Those that must not get the next attempt. */
@@ -345,6 +374,7 @@ final class Delivery {
         open = left;
         if (left.isEmpty()) {
             timer.cancel();
+            look.cancel();
             flying.forEach(attempt -> reputation.judgeSilence(attempt.validator(), attempt.sentNs()));
         }
         return left.isEmpty();

@@ -6,6 +6,7 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.net.Links;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
@@ -206,24 +207,40 @@ class BiddingTest {
     @Test
     void validatorsThatNeverFinishAHandshakeArePassedOver() throws Exception {
         servers.script = this::acknowledge;
-        Roster roster = servers.cluster.roster();
-        try (ServerSocket paused = new ServerSocket(0, SIZE, InetAddress.getLoopbackAddress())) {
-            List<Roster.Member> members = new ArrayList<>(roster.members());
-            for (int i = QUORUM; i < SIZE; i++) {
-                members.set(
-                        i,
-                        movedTo(members.get(i), List.of(new Roster.Endpoint("127.0.0.1", 1, paused.getLocalPort()))));
+        try (ServerSocket paused = new ServerSocket(0, SIZE, InetAddress.getLoopbackAddress());
+                Network other = new Network(pausedAfter(QUORUM, paused))) {
+            List<CompletableFuture<Fate>> fates = new ArrayList<>();
+            for (int i = 0; i < 20; i++) {
+                fates.addAll(other.client()
+                        .bidding(AUCTION, Times.nowNs() + LATER.toNanos(), 0)
+                        .send(bids(1)));
             }
-            try (Network other = new Network(with(members))) {
-                List<CompletableFuture<Fate>> fates = new ArrayList<>();
-                for (int i = 0; i < 20; i++) {
-                    fates.addAll(other.client()
-                            .bidding(AUCTION, Times.nowNs() + LATER.toNanos(), 0)
-                            .send(bids(1)));
-                }
-                assertThat(Futures.all(fates).join()).hasOnlyElementsOfType(Fate.Acknowledged.class);
-            }
+            assertThat(Futures.all(fates).join()).hasOnlyElementsOfType(Fate.Acknowledged.class);
         }
+    }
+
+    @Test
+    void aShunnedValidatorThatStillServesComesBeforeAHandshake() throws Exception {
+        assertReceiptFromTheOnlyLiveValidator((links, send) -> {
+            links.reputation().shun(1);
+            serveLate(links);
+            send.run();
+        });
+    }
+
+    @Test
+    void aBidThatWaitsForHandshakesTakesAConnectionThatComesBack() throws Exception {
+        assertReceiptFromTheOnlyLiveValidator((links, send) -> {
+            serveLate(links);
+            links.reputation().shun(1);
+            send.run();
+            serveLate(links);
+            // Timers run in order, so this ends the chance before the wait for the handshakes ends, on any machine.
+            var _ = links.loop()
+                    .after(
+                            Duration.ofMillis(300).toNanos(),
+                            () -> links.reputation().shun(1));
+        });
     }
 
     @Test
@@ -237,6 +254,42 @@ class BiddingTest {
                     .withMessageContaining("another validator answered");
         }
         assertThat(servers.heard).isEmpty();
+    }
+
+    /** The client is connected to validator 1, whose status never clears it. {@code story} runs on the client's loop. */
+    private void assertReceiptFromTheOnlyLiveValidator(BiConsumer<Links, Runnable> story) throws Exception {
+        servers.script = asked -> {
+            if (asked.http().path().equals(Urls.STATUS)) {
+                asked.fail(503, "not scripted");
+            } else {
+                acknowledge(asked);
+            }
+        };
+        try (ServerSocket paused = new ServerSocket(0, SIZE, InetAddress.getLoopbackAddress());
+                Network other = new Network(pausedAfter(1, paused))) {
+            Client client = other.client();
+            Bidding bidding = client.bidding(AUCTION, Times.nowNs(), 0);
+            bidding.post(1, bids(1)).join();
+            Parcel parcel = new Parcel(bids(1), 0);
+            Links links = client.links(0);
+            links.loop().execute(() -> story.accept(links, new Delivery(bidding, List.of(parcel))::attempt));
+            assertThat(parcel.fate().join()).isInstanceOf(Fate.Acknowledged.class);
+        }
+    }
+
+    /** Too late to earn a pardon, and it takes patience to its most. */
+    private static void serveLate(Links links) {
+        links.reputation().served(1, System.nanoTime() - LATER.toNanos(), 1);
+    }
+
+    /** Validators after the first {@code live} accept a connection and say nothing. */
+    private Cluster pausedAfter(int live, ServerSocket paused) {
+        List<Roster.Member> members = new ArrayList<>(servers.cluster.roster().members());
+        for (int i = live; i < SIZE; i++) {
+            members.set(
+                    i, movedTo(members.get(i), List.of(new Roster.Endpoint("127.0.0.1", 1, paused.getLocalPort()))));
+        }
+        return with(members);
     }
 
     private Cluster with(List<Roster.Member> members) {

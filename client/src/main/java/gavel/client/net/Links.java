@@ -91,23 +91,30 @@ public final class Links {
     }
 
     /**
-     * The best connection to a validator that is not in {@code avoid}. It may still be opening, and in the last resort it
-     * is to one that is mute or shunned.
+     * The best connection to a validator that is not in {@code avoid}. A slow validator comes before a handshake, which
+     * may never end. Failing both, it is to one that is mute or shunned.
      */
     public Optional<Link> choose(ValidatorSet avoid) {
-        reputation.dueForProbe().ifPresent(this::probe);
+        probeIfDue();
+        if (!hasOpen(avoid) && hasServing(avoid)) {
+            return best(avoid.plus(failing()));
+        }
         return best(avoid.plus(doubted())).or(() -> best(avoid));
     }
 
     /** Whether {@link #choose} has a good, open connection to give. */
     public boolean hasOpen(ValidatorSet avoid) {
-        ValidatorSet unwanted = avoid.plus(doubted());
-        for (Link link : links) {
-            if (link.isOpen() && !unwanted.has(link.validator())) {
-                return true;
-            }
-        }
-        return false;
+        return hasOpenOutside(avoid.plus(doubted()));
+    }
+
+    /** Whether {@link #choose} has an open connection to give that is good, or at worst slow. */
+    public boolean hasServing(ValidatorSet avoid) {
+        return hasOpenOutside(avoid.plus(failing()));
+    }
+
+    /** Asks a shunned validator whether it is ready again, if it is time to. */
+    public void probeIfDue() {
+        reputation.dueForProbe().ifPresent(this::probe);
     }
 
     /**
@@ -169,7 +176,7 @@ public final class Links {
 
     /** Every validator in the order to ask: those already connected, then others at random, then the shunned. */
     public List<Integer> preference() {
-        reputation.dueForProbe().ifPresent(this::probe);
+        probeIfDue();
         List<Integer> order = new ArrayList<>(
                 IntStream.rangeClosed(1, reputation.validators()).boxed().toList());
         Collections.shuffle(order, ThreadLocalRandom.current());
@@ -211,6 +218,15 @@ public final class Links {
         }
     }
 
+    private boolean hasOpenOutside(ValidatorSet unwanted) {
+        for (Link link : links) {
+            if (link.isOpen() && !unwanted.has(link.validator())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private Optional<Link> best(ValidatorSet avoid) {
         Link best = null;
         for (Link link : links) {
@@ -237,6 +253,10 @@ public final class Links {
 
     private ValidatorSet doubted() {
         return reputation.shunned().plus(mute());
+    }
+
+    private ValidatorSet failing() {
+        return reputation.failing().plus(mute());
     }
 
     private ValidatorSet mute() {

@@ -40,6 +40,10 @@ public final class Reputation {
     private final int expendable;
     private final Standing[] standings;
     private ValidatorSet shunned = ValidatorSet.NONE;
+
+    /** Those of the shunned whose last deed was a receipt. */
+    private ValidatorSet slow = ValidatorSet.NONE;
+
     private long patienceNs = FIRST_PATIENCE_NS;
     private long medianAtNs;
 
@@ -79,6 +83,11 @@ public final class Reputation {
         return shunned;
     }
 
+    /** The shunned, but for those that still give receipts, however late. */
+    ValidatorSet failing() {
+        return shunned.minus(slow);
+    }
+
     /** How long a receipt may take before it is late. It grows when all are slow, so that slowness adds no load. */
     public long patienceNs() {
         return patienceNs;
@@ -104,6 +113,9 @@ public final class Reputation {
             suspect(validator);
         } else if (sentNs - standing.shunnedAtNs > 0 && waitNs < patienceNs) {
             pardon(validator);
+        }
+        if (shunned.has(validator)) {
+            slow = slow.with(validator);
         }
     }
 
@@ -138,7 +150,7 @@ public final class Reputation {
      * every client would only add handshakes. Returns whether it is shunned.
      */
     private boolean suspect(int validator) {
-        if (shunned.size() < expendable) {
+        if (shunned.size() < expendable || shunned.has(validator)) {
             shun(validator);
         }
         return shunned.has(validator);
@@ -156,6 +168,7 @@ public final class Reputation {
 
     /** Avoids the validator until a probe finds it ready. One that keeps failing is probed ever less often. */
     public void shun(int validator) {
+        slow = slow.without(validator);
         if (!shunned.has(validator)) {
             long nowNs = clockNs.getAsLong();
             Standing standing = standing(validator);

@@ -27,6 +27,10 @@ public record ValidatorSet(int bits) {
         return new ValidatorSet(bits | others.bits);
     }
 
+    ValidatorSet minus(ValidatorSet others) {
+        return new ValidatorSet(bits & ~others.bits);
+    }
+
     /** One of the first {@code validators} that is not in this set, each as likely as any other. */
     Optional<Integer> anyOther(int validators) {
         int others = validators - size();

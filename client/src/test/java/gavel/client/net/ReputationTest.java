@@ -44,6 +44,16 @@ class ReputationTest {
     }
 
     @Test
+    void aShunnedValidatorIsFailingUnlessItsLastDeedWasAReceipt() {
+        serve(1, 20, 80);
+        serve(21, 21, 900);
+        assertThat(reputation.shunned()).isEqualTo(ValidatorSet.NONE.with(21));
+        assertThat(reputation.failing()).isEqualTo(ValidatorSet.NONE);
+        reputation.shun(21);
+        assertThat(reputation.failing()).isEqualTo(ValidatorSet.NONE.with(21));
+    }
+
+    @Test
     void hedgesAgainstTheSlowAddATenth() {
         assertThat(reputation.affordHedge(1)).isFalse();
         reputation.served(1, nowNs, 1000);
