@@ -103,6 +103,10 @@ public final class Lanes {
 
     /** Only for a process that has finished recovery. */
     public void submit(Entries entries, long connection, Consumer<Answers> reply) {
+        if (open.getAsBoolean() && voter.isBehind()) {
+            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.NOT_READY)));
+            return;
+        }
         if (owner == null) {
             OwnLane lane = new OwnLane(self, replica, book, pace);
             owner = new Owner(lane, new Admission(self, auction, book, lane, pace, receipts, open, allHeldCents));

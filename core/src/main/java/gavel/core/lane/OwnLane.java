@@ -263,7 +263,8 @@ final class OwnLane {
         Round receipted = certified;
         voting = null;
         lastRoundNs = self.host().monotonicNs() - round.startNs();
-        pace.rounded(lastRoundNs);
+        pace.rounded(
+                lastRoundNs, self.liveness().living().size() <= self.cluster().quorum());
         certified = round;
         last = certificate;
         replica.certify(certificate);

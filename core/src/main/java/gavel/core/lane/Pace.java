@@ -44,12 +44,14 @@ final class Pace {
     /**
      * Records how long this process's own round took. A slow one in the last seconds means that the machines are full, so
      * share work stops for a moment. It can be done after the close, and a bid cannot.
+     *
+     * @param everyVoteNeeded whether so few are up that a round waits for the slowest, and is longer for that alone
      */
-    void rounded(long tookNs) {
+    void rounded(long tookNs, boolean everyVoteNeeded) {
         long leftNs = closeNs - host.wallNs();
         if (leftNs > CRUSH_NS) {
             usualRoundNs += (Math.min(tookNs, SLOWEST_NS) - usualRoundNs) / SMOOTHING;
-        } else if (leftNs > 0 && tookNs > Math.max(FASTEST_NS, usualRoundNs) * 5 / 4) {
+        } else if (leftNs > 0 && tookNs > Math.max(FASTEST_NS, usualRoundNs) * (everyVoteNeeded ? 7 : 5) / 4) {
             host.holdBackground(Duration.ofNanos(Math.min(3 * tookNs, leftNs)));
         }
     }

@@ -35,6 +35,7 @@ final class Voter {
     private final Replica replica;
     private final Allowances allowances;
     private final Pace pace;
+    private final Lag lag;
     private final BooleanSupplier open;
     private final Runnable onChange;
     private List<Proposal> gathered = new ArrayList<>();
@@ -52,8 +53,13 @@ final class Voter {
         this.replica = replica;
         this.allowances = allowances;
         this.pace = pace;
+        this.lag = new Lag(self.host(), self.cluster().size());
         this.open = open;
         this.onChange = onChange;
+    }
+
+    boolean isBehind() {
+        return lag.isBehind();
     }
 
     void receive(int sender, Batch batch) {
@@ -167,6 +173,7 @@ final class Voter {
             return false;
         }
         Lane lane = replica.lane(header.lane());
+        lag.saw(header.lane().owner(), header.number() <= lane.height());
         boolean mayVote = lane.mayVote(header.number(), digest);
         if (mayVote) {
             lane.promise(batch.signedHeader());

@@ -22,18 +22,19 @@ class PaceTest {
     @Test
     void shareWorkStopsOnlyForUnusuallySlowRoundsJustBeforeTheClose() {
         for (int round = 0; round < 500; round++) {
-            pace.rounded(80 * MS);
+            pace.rounded(80 * MS, false);
         }
-        pace.rounded(200 * MS);
+        pace.rounded(200 * MS, false);
         host.runMs(57_000);
-        pace.rounded(90 * MS);
+        pace.rounded(90 * MS, false);
+        pace.rounded(120 * MS, true);
         assertThat(host.holds).isEmpty();
 
-        pace.rounded(120 * MS);
+        pace.rounded(120 * MS, false);
         host.runMs(2_900);
-        pace.rounded(120 * MS);
+        pace.rounded(120 * MS, false);
         host.runMs(200);
-        pace.rounded(120 * MS);
+        pace.rounded(120 * MS, false);
         assertThat(host.holds).containsExactly(Duration.ofMillis(360), Duration.ofMillis(100));
     }
 }
