@@ -118,6 +118,8 @@ public final class LoadHost implements AutoCloseable {
             List<HistoryRow> answers =
                     result.map(known -> after.finalAnswers(history, known)).orElse(history);
             Thread.sleep(count > 1 ? COURTESY_MS : 0);
+            // Bidders that dialled round the day's faults may hold every file that this process can open.
+            clientOfAccount.values().stream().distinct().forEach(Client::close);
             return new DayRecord(
                     answers, result.map(after::revealed).orElse(List.of()), results, after.balances(exchange, result));
         }
