@@ -51,6 +51,23 @@ the `equals` of byte values, which we left.
 In c16745a: a connection counted against the API's limit only once its TLS handshake was done, replies that a client did not
 read had no shared budget, and two commands that made the same key file at the same instant could both succeed.
 
+## The changes for 1.1.0
+
+Another model read most of what had changed since 89c0d49, for its quality and not its safety, and of the curve kernel only a
+part. Reading found no bug. Using the product as the manual says found three:
+
+| found | change |
+| --- | --- |
+| A release unpacked over the last leaves both sets of jars, which Java takes in no fixed order | The launcher refuses such a folder |
+| In two runs of three, `gavel prepare` printed SLF4J's warning about threads that log during its start | A flag turns it off. Six runs then printed none |
+| During an upgrade, `doctor` blamed a firewall for a peer of the old release | It names only the protocol |
+
+The upgrade was tried on seven validators that 1.0.0 had run, with 3,000 bids in each of three auctions: one settled, one that
+closed while all were down, and one still open. The first's result, a lot's rows and its shares came back byte for byte, and
+the other two settled. All three passed the audits of both releases.
+
+The warm-up leaves nothing behind: after it, a process's heap held one validator and one store, and no client.
+
 ## Left open
 
 - Tests on real clusters place their bids in a window of 5 to 25 s. They passed on a crowded machine, and the Java ones in `node`
