@@ -129,16 +129,22 @@ final class SupervisedProcess {
 
     synchronized Usage usage(NavigableMap<Long, Long> cpuMsByTime) {
         readPeakMemory();
-        int allCrashes = crashes + (exitCode().isPresent() ? 1 : 0);
+        int allCrashes = crashes + uncountedCrashes();
         return new Usage(folder.peer().validator(), folder.peer().shard(), cpuMsByTime, peakMemoryMb, allCrashes);
     }
 
     /** Kills the process for good. It does not wait for it to be gone. */
     synchronized CompletableFuture<?> retire() {
+        crashes += uncountedCrashes();
         retired = true;
         return process == null
                 ? CompletableFuture.completedFuture(null)
                 : process.destroyForcibly().onExit();
+    }
+
+    /** A host that is being stopped can still write a report, and must not blame its processes for its own kills. */
+    private int uncountedCrashes() {
+        return !retired && exitCode().isPresent() ? 1 : 0;
     }
 
     private void kill() {
@@ -146,7 +152,7 @@ final class SupervisedProcess {
             endedLivesCpuMs = cpuMs();
             thisLifeCpuMs = 0;
             readPeakMemory();
-            crashes += process.isAlive() ? 0 : 1;
+            crashes += uncountedCrashes();
             process.destroyForcibly().onExit().join();
             process = null;
         }
