@@ -1,5 +1,86 @@
 # Scaling out: what broke first
 
+## On one-core machines
+
+All of these are single runs on one-core, 4 GB machines with a 20 ms round trip. [Sizing](../docs/sizing.md) has the final
+figures. No answer was wrong at any size. What broke was time, and at the largest size the promise of results in 30 s.
+
+| size | what broke first | how it showed | change | after |
+| --- | --- | --- | --- | --- |
+| 1 shard | One chunk waited out a whole patience, which had grown to its cap of 5 s | In three runs of five, one of them on 4 shards, the unlock came 5.2 to 5.5 s after the close, even with 225,000 bids, and every process was nearly idle for the last second or two | f5711f5 and 083f522: an old chunk waits only briefly for a peer's copy, and patience no longer grows from the cut | unlock at 2.4 to 3.9 s |
+| 1 shard | The 30 ms beat near the close | the table below | 03b7350: 60 ms on one core | the last second's wait 734 to 318 ms |
+| 4 shards | The load hosts. A burst of 3,000 left one up to 680 ms late, and that counted as the cluster's wait | generator lateness of 360 to 570 ms at 99.9%, and ZGC at work in the worst second | a fixed, touched heap and the serial collector on one-core load hosts, in the same step as 3e69020 | lateness 29 to 40 ms; the standard day's rush wait 1,244 to 795 ms |
+| 8 shards | Results wait for the slowest of eight | the shards held their cuts after 2.6 s at the median and 3.4 s at the latest; one has the busiest account | none | |
+| 8 shards | The close entry comes later | 0.19, 0.33, 0.33 and 0.7 s at 1, 2, 4 and 8 shards. The first shard checks and passes on every cut while it is behind with its own bids | none | |
+| 8 shards, a tenth killed | The first shard, which lost 4 of 21 with the leader | it held its cut after 8.2 s, and the others after 3.1 to 5.8. In the first second its share work got about a tenth of the core | none | results in 11.9 s, against 7.5 calm |
+| 8 shards, 600,000 bids each | One shard on slower machines | it held its cut after 12.8 s, and the others after 3.3 to 7.4 | none | results in 16.4 s, where one shard alone took 8.5 |
+| 19 shards, 790,000 bids each, 481 machines | The same, and worse. See below | shards held their cuts after 6.4 to 28.2 s | none | results in 33.8 s |
+| 32 shards of 3 validators, 400,000 accounts, 20,000 lots, 500,000 bids in 40 s | The settlement's fan-out | the first shard sent up to 650 Mbit/s, and the others had the settlement 1 s after it. Gathering 31 tallies took 0.9 s | none: results came after 3.1 s, before the settlement | |
+
+The run of 32 shards stood in for the ledger and the fan-in of a tenfold day. Its rush wait, 2.2 s, was its first second, on load hosts
+that had not yet compiled their code. With 3 validators its cuts were small, so it says nothing about theirs.
+
+### The tenfold day
+
+A thousand machines were not to be had: about a quarter of those asked for never started, and several requests got none. The 481 came
+late enough for one run. It gave each shard more than twice what it should carry, and I ran it calm rather than with machines killed.
+
+The parts that I had feared held. Enrolling 400,000 accounts took 100 s from the start, the median wait was 185 ms as on one shard, every second but
+the last stayed under 900 ms, the close entry came after 1.5 s, and the result 0.6 s after the first shard had its amounts.
+
+The time went between the close entry and the unlock. The shards' disks differed by at most 16%, and their times by a factor of 4. Those whose
+hypervisor took 6 to 9% of a core held their cuts after 6 to 9 s, and those that lost 13 or 14% after 16 to 28 s. Share work gets only what
+the rounds leave, so a slightly slower machine falls much further behind. That may not be all of it: the slowest shard's workers were still using half of each
+core 25 s after the close, which looks like more than a backlog. Chunks that are taken over and done twice would explain it. There is no profile, and that is the next
+thing to find out. The next thing to build is a beat that slows when share work is behind.
+
+The checker also refused 19 stamps as more than 100 ms outside their waits. See [sizing](../docs/sizing.md#larger-days). The slack was left as it was.
+
+### The beat
+
+A quarter day on one shard. The first two rows are at d8e1a40, before the fix to the unlock, and the rest at f5711f5.
+
+| beat in ms: early, last 10 s, last 1.5 s | median wait | rush wait | last second | missed | results |
+| --- | --- | --- | --- | --- | --- |
+| 60, 30, 30, as on larger machines | 179 ms | 734 ms | 734 ms | 14 | 7.9 s |
+| 120, 60, 60 | 242 ms | 723 ms | 345 ms | 0 | 7.0 s |
+| 120, 120, 60 | 246 ms | 625 ms | 553 ms | 0 | 6.2 s |
+| 60, 120, 60 | 189 ms | 644 ms | 460 ms | 21 | 5.5 s |
+| 60, 60, 60, chosen | 184 ms | 554 ms | 318 ms | 0 | 6.2 s |
+
+The third setting also gave 701 ms and 5.2 s in another run, so the results differ by no more than two runs of one setting do.
+A slower beat leaves more of the core for shares, but adds 60 ms to every wait. The flat beat had the best waits and is one
+condition in the code. Its 318 ms was luck: most later runs gave 335 to 795 ms for that second.
+
+### Where one core goes
+
+In the last 3 s of the standard day on 4 shards, in percent of the core: the kernel and the tunnels 37, the hypervisor 15, share
+work 17, the core thread 12, and 4 or less each for peers, HTTP, entry checks and the store. The first of these is nearly
+as large at 2,500 bids a second as at 13,000, so it follows packets and not bytes. Share work gets what is left and falls
+behind, and its backlog is the 4 s to the unlock. Taking the blinds off is 2 s more.
+
+So small shards are a costly way to scale. The standard day takes 3,300 µs of CPU for each bid on 4 one-core shards, twice
+what it takes on one shard of four cores. On a network that costs the guest less, one core should do better. That was not measured.
+
+### Wrong guesses
+
+- That the compiler would be the trouble on one core. The warm-up takes 45 to 80 s there and is sometimes cut short, but the
+  compiler then takes 2 to 3% in the rush, and about 10% just after the close.
+- That a first shard which never left recovery was a bug. My script had deleted the data folders that the ceremony made, so
+  each of the 21 rightly took its own for a lost disk.
+- That 300,000 bids was near what a core can acknowledge. Twice that has nearly the same waits. The limit is the time to results.
+
+### Seen and left
+
+- During the warm-up a few one-core processes warn that their clock is about 110 ms ahead, and withdraw it. The likely cause is that
+  they read heartbeats late. After 100 minutes two machines' warnings kept coming back, one ahead and one behind, and those look like real drift.
+- Reading the balances of a shard of 12,500 accounts takes a load host about 6 s with the core nearly idle.
+- One run of 240,000 bids at 02e4025 had a rush wait of 5.5 s, because 19 bids of its last second got their receipts only with the
+  result. Most runs have 0 to 18 such bids, and the two overloaded ones had 211 and 7,459. Why they miss the cut's receipts was not traced.
+- The first series, at 02e4025 with the late load hosts, gave rush waits of 5,530, 643, 960 and 1,185 ms, 30, 1, 350 and 4
+  missed bids, and results in 4.3, 4.4, 5.2 and 6.4 s. The standard day on 4 shards gave 1,514 ms, 0 missed and 8.4 s at d153fa1, and
+  1,244 ms, 210 missed and 7.0 s with the flat beat.
+
 ## On one machine
 
 The machine was shared, with a load average of 75 to 140, so the times say little.
@@ -18,7 +99,7 @@ threads' scratch arrays. With fewer threads the heap was 24 MB on all three days
 
 ## At 40 shards of 21, by arithmetic
 
-None of this was seen to happen. It comes from reading the code with the sizes in hand: a cut with its reports is about
+This was written before the runs above. It comes from reading the code with the sizes in hand: a cut with its reports is about
 46 kB, a tally of 20,000 lots 1.8 MB, and a settlement 2.6 MB.
 
 **Cuts, fixed.** Each of 840 processes makes its own cut, and each process of the first shard passed its 39 on to the
