@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /** Validators on the loopback, each with its own folder. */
@@ -28,7 +27,13 @@ public record LocalRoster(Path folder, Roster roster) {
     public static final SigningKey EXCHANGE = SigningKey.generate(new Random(1));
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     /** Below the ports that the kernel hands to outgoing connections. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(5_000, 9_000));
+    private static final int LOWEST_PORT = 5_000;
+
+    /** A JVM owns a block for as long as it listens on its first port, so test classes can run side by side. */
+    private static final int BLOCK = 100;
+
+    private static final List<ServerSocket> GUARDS = new ArrayList<>();
+    private static int nextPort = LOWEST_PORT;
 
     public static LocalRoster create(Path folder, int validators, int threshold, int shards) {
         List<Roster.Member> members = new ArrayList<>();
@@ -79,12 +84,19 @@ public record LocalRoster(Path folder, Roster roster) {
         return all.getFirst().get();
     }
 
-    private static int freePort() {
+    private static synchronized int freePort() {
         while (true) {
-            try (var socket = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+            int port = nextPort++;
+            boolean guard = port % BLOCK == 0;
+            try {
+                ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                if (!guard) {
+                    socket.close();
+                    return port;
+                }
+                GUARDS.add(socket);
             } catch (BindException _) {
-                // Taken; try the next.
+                nextPort = guard ? port + BLOCK : nextPort;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
