@@ -1,128 +1,158 @@
 # Checking the promises from outside
 
-The rehearsal's checker was written beside the rehearsal, and most fault schedules had never run on 21 validators. So
-the records were judged a second time, by a Python script written from the promises and the file formats alone, and each
-schedule's record and logs were read to see whether it did what its name says. [docs/promises.md](../docs/promises.md)
-is the list that was checked. The script is not kept: a second checker that lived here would stop being independent.
+The rehearsal's checker was written beside the rehearsal. So the records are judged a second time, by a Python script
+written from the brief, the docs and the file formats, by a model that had written none of the product.
+[docs/promises.md](../docs/promises.md) is the list that was checked. The script is not kept: a second checker that lived
+here would stop being independent.
 
-It works out statuses, winners and balances again, and checks receipts, ranks, stamps, the close, the 30 s and every
-column. It caught each of 12 records that were spoiled on purpose: a dropped or repeated row, swapped ranks, one cent,
-an early or partial result, and so on. It agreed with the project's verdict on every run. It reads only the record, so it
-says nothing about secrecy, and it trusts the client library to have verified receipts.
+For 1.1.0 the opening, the lanes, the log's locks, the client and the tally had all changed, so the check was done again:
+59 days, 14 of them on the frozen code. **No record broke a promise.** Four runs failed, from two faults in the
+rehearsal tool, and one day showed a fault in the client. All three are mended.
+
+## The method
+
+The script works out statuses, winners and balances again, and checks receipts, ranks, stamps, the close, the 30 s and
+every column. The one used for 1.0.0 knew nothing of withdrawals, replacements or kills of one shard, and learned them from
+[the rules](../docs/results.md). It then caught each of 13 records that were spoiled on purpose: a dropped or repeated
+row, a withdrawal undone, one cent, an early or slow result, and so on. It trusts the client library to have verified
+receipts, and it sees no traffic between validators, so it says little about secrecy.
+
+Every day had 100 good bids added in the 4 s after its last late one, while validators lied or came back. None counted.
+On the 13 days marked *audit* the cluster stayed up, and `gavel audit` passed on its export. On those days a reader also
+asked random validators for results, rows and shares until the close: about 3,900 answers, none with content.
+
+The schedules not in code font are new. The numbers are for 21 validators.
+
+| schedule | what happens |
+| --- | --- |
+| all lies | 6 tell all six lies, and a seventh is killed 400 ms after the close |
+| worst liars | the leader and the next five spoil their blinds, and only near the close spoil shares, omit and stall. A seventh is killed |
+| turncoats | the same without blinds, and the seventh dies 1 s before the close |
+| mixed disks | 3 lie, 3 return on old or empty disks, and 4 are killed 2 s before the close |
+| witnesses die | 3 send bad shares and vouch unseen, 3 are rolled back 6 s before the close, and 4 die during the opening |
+| blinds kills | 3 spoil their blinds, and 4 die during the opening |
+| opening swap | 8 die during the opening. At 4 s they return and 7 others die |
+| opening disks | all die in the first second after the close. Only 14 return, 6 of them on old or empty disks |
+| flap | every second around the close, another 7 are cut off for 700 ms |
+| shard kills, shard outage | each shard loses other processes around the close; one shard loses its quorum for 6 s |
+| sealed amend | the quorum is lost for good 3 s before the close |
+| drawn | liars, lost disks, kills, pauses and restarts drawn from the seed, up to the limit of the fault model |
 
 ## The runs
 
-21 validators and 75,000 bids, each with a new seed, two runs at a time on one 32-core machine that had other work too
-(load 60 to 200). **The times show that overload, not Gavel's speed.** Shorter days have the same bids in less time. In
-`quorum_returns`, `kill_all_after`, `split_close`, `skew_behind` and `liars`, 200 or more late bids were added around the
-quorum's return or the opening, to see whether an outage extends bidding. None counted.
+21 validators and one shard unless stated, mostly in days of 30 to 40 s, on one 32-core machine that had other work too (load 55 to
+340). **The times and many of the misses show that overload, not Gavel's speed.** Days of 187,600 bids or more had
+warmed-up validators, and were fast enough for validators to leave signatures to each other. *Own* is
+`--own-connections`. Results are timed from the close or the quorum's return. Every run not marked passed both checkers.
 
-| schedule | seed | day, s | acknowledged | missed | results, s | what the record shows |
+| schedule | options | seed | bids | missed | results, s | note |
 | --- | --- | --- | --- | --- | --- | --- |
-| *at cea9452* | | | | | | |
-| `kill_spare` | 783662361 | 120 | 74,285 | 0 | 2.6 | 14 lanes at the end |
-| `no_quorum` | 575511517 | 120 | 57,996 | 13,752 | sealed | **failed**: finding 1 |
-| `quorum_returns` | 30513244 | 120 | 57,816 | 13,948 | 7.3 | nothing published until the return at 40 s |
-| `split_close` | 382883549 | 40 | 62,372 | 5,054 | 3.0 | no stamp after the split: finding 3 |
-| `kill_entry` | 1066700241 | 40 | 70,123 | 88 | 4.3 | 259 bids were certified in a dying lane and got no receipt from it. All were revealed |
-| `kill_successors` | 217917804 | 40 | 73,774 | 0 | 3.1 | validator 2 led; 2 to 8 were killed |
-| `kill_all_before` | 137637304 | 60 | 44,379 | 25,128 | 9.6 | the restart took 16 to 19 s, so bidding never resumed |
-| `kill_all_after` | 168924323 | 40 | 72,056 | 0 | 24.7 | 11 to 14 s of that was 21 JVMs starting |
-| `old_disks` | 1063624046 | 60 | 64,660 | 4,816 | 6.4 | the 6 were back only at the close |
-| `empty_disks` | 935675984 | 60 | 70,610 | 813 | 4.7 | the 6 took bids as part of the only 14 |
-| `replace_disks` | 808270469 | 120 | 73,651 | 0 | 11.2 | at most 4 unrefilled at once; refills took 4 to 35 s |
-| `liars` | 797783494 | 40 | 72,569 | 0 | 6.6 | only 5 lied: finding 2 |
-| `skew_ahead` | 688251206 | 70 | 73,227 | 0 | 3.8 | the 6 voted for 10 s, then sealed |
-| `skew_behind` | 10592866 | 40 | 73,184 | 0 | 2.9 | all 350 late bids refused |
-| *at f327837* | | | | | | |
-| `liars` | 435141904 | 40 | 71,876 | 0 | 11.0 | 6 liars |
-| `kill_all_before` | 134305884 | 120 | 73,809 | 0 | 6.0 | bidding resumed after 12 s |
-| `old_disks` | 804228525 | 120 | 70,100 | 1,795 | 6.1 | the 6 were back 3 to 5 s before the close |
-| `isolate_spare` | 818911671 | 40 | 58,818 | 8,643 | 7.7 | load 200, and a median wait of 7 s |
-| `replace_disks` | 963347501 | 24 | 15,058 | 48,856 | none | **failed**, outside the fault model: finding 4 |
-| *with 123618f* | | | | | | |
-| `no_quorum` | 652860498 | 120 | 57,721 | 14,081 | sealed | deposits held |
-| `no_quorum` | 575511517 | 120 | 57,992 | 13,730 | sealed | the workload that failed; deposits held |
-| `isolate_spare` | 285015640 | 40 | 73,699 | 0 | 2.8 | the 14 acknowledged until 12 ms before the close |
+| *at aae1e7b* | | | | | | |
+| drawn | 7 validators, amend 10%, audit | 16800117 | 30,100 | 0 | 0.8 | **failed**: finding 3 |
+| `kill_entry` |  | 911670440 | 75,100 | 0 | 2.3 |  |
+| all lies | amend 5% | 321446388 | 75,100 | 539 | 2.8 | finding 1 |
+| mixed disks | unopenable 10% | 265692459 | 75,100 | 0 | 5.6 |  |
+| opening swap | own | 15693628 | 75,100 | 0 | 5.9 |  |
+| witnesses die | audit | 544125967 | 187,600 | 0 | 7.4 |  |
+| drawn | 7 validators, 3 shards, amend 5% | 761686123 | 75,100 | 0 | 2.1 |  |
+| opening disks |  | 236096937 | 75,100 | 0 | 9.3 |  |
+| *at 850653e* | | | | | | |
+| `liars` | own | 167606283 | 75,100 | 197 | 7.4 |  |
+| all lies | amend 5% | 321446388 | 75,100 | 0 | 6.7 | the same day after the fix |
+| turncoats | amend 3%, own | 90594762 | 210,100 | 45 | 12.6 |  |
+| drawn |  | 236083487 | 75,100 | 0 | 12.9 |  |
+| drawn | amend 5%, audit | 793312081 | 75,100 | 0 | 9.0 |  |
+| flap |  | 355999890 | 75,100 | 213 | 7.6 |  |
+| shard kills | 7 validators, 3 shards, unopenable 10%, audit | 590031830 | 75,100 | 0 | 1.4 |  |
+| worst liars | audit | 383691338 | 250,600 | 0 | 14.7 |  |
+| blinds kills | unopenable 10%, audit | 356539638 | 187,600 | 0 | 5.6 |  |
+| sealed amend | amend 10% | 84590488 | 75,100 | 8,739 | sealed | bidding ended with no quorum |
+| shard outage | 7 validators, 3 shards | 845307533 | 75,100 | 0 | 5.0 |  |
+| `kill_entry` | own | 487509656 | 250,600 | | | **no record**: finding 2 |
+| `missed_rush` |  | 241885848 | 187,600 | 440 | 2.9 | bidding ended with no quorum |
+| drawn | own | 660248006 | 75,100 | 6 | 3.1 |  |
+| drawn | 10 validators, 3 shards | 888176120 | 75,100 | 0 | 10.1 |  |
+| `kill_all_after` | amend 5% | 528227715 | 75,100 | 0 | 16.4 |  |
+| drawn | 7 validators, 3 shards, audit | 102655966 | 75,100 | 0 | 5.6 |  |
+| `skew_behind` |  | 889799362 | 75,100 | 0 | 4.5 |  |
+| `empty_disks` |  | 370893606 | 75,100 | 0 | 1.4 |  |
+| *at 8f9c92b, with 3695a4b* | | | | | | |
+| `kill_entry` | own | 487509656 | 250,600 | 2,230 | 6.4 | the same day after the fix |
+| *at 3695a4b* | | | | | | |
+| `kill_entry` | own | 870418721 | 187,600 | 0 | 2.4 |  |
 
-Results are timed from the close or the quorum's return. Every run not marked passed both checkers.
+Fourteen more drawn days at 850653e had 7 validators, 30,100 bids, 8% amendments and 3% unopenable. All passed and missed
+no bid. The slowest result took 18 s, of which 13 were a needed validator's restart.
 
-A workload of 500 to 1,800 rows was also written from the format alone, with CRLF line ends, and run on 7 validators. It
-had every flaw, ties, twin rows, a copy with its original's header, late rows, amounts of 0 and 2^53, and names such as
-`..`, `007` and `7`. It ran calm, on two shards, without a quorum, with all six lies, and with every other fault action.
-Each file had the stated columns and values.
+### On the frozen code
 
-A limit on file size was put on one of 4 validators during bidding. It logged the failed write, stopped voting and
-exited, and the other 3 finished the day with no bid missed. Both checkers reported the stop, as they should.
+| schedule | options | seed | bids | missed | results, s | note |
+| --- | --- | --- | --- | --- | --- | --- |
+| *at 97c0d2c* | | | | | | |
+| all lies | amend 5%, own | 533263818 | 75,100 | 1 | 4.2 |  |
+| opening disks | unopenable 10% | 766108538 | 75,100 | 0 | 13.9 |  |
+| worst liars | amend 3%, audit | 27275701 | 187,600 | 0 | 13.1 | **failed**: finding 3 |
+| `liars` |  | 553902006 | 75,100 | 0 | 7.0 |  |
+| drawn | 7 validators, 3 shards, amend 5%, audit | 838907372 | 75,100 | 0 | 0.6 |  |
+| witnesses die | unopenable 10%, audit | 717958301 | 187,600 | 0 | 6.9 | **failed**: finding 3 |
+| `kill_entry` |  | 233783700 | 75,100 | 0 | 3.8 |  |
+| opening swap | amend 5% | 724782711 | 75,100 | 0 | 6.0 |  |
+| shard kills | 7 validators, 3 shards, own | 824227873 | 75,100 | 64 | 2.7 |  |
+| mixed disks | audit | 873778595 | 75,100 | 0 | 3.2 |  |
+| drawn |  | 125216027 | 75,100 | 0 | 4.7 |  |
+| `no_quorum` | amend 5% | 50686866 | 75,100 | 22,991 | sealed | bidding ended with no quorum |
+| `split_close` |  | 74521035 | 75,100 | 6,106 | 1.5 | bidding ended with no quorum |
+| `pause_successors` |  | 603266266 | 75,100 | 0 | 1.8 |  |
+| *at 1459da7, which mends only the rehearsal* | | | | | | |
+| worst liars | amend 3%, audit | 27275701 | 187,600 | 0 | 12.8 | the same day after the fix |
+| witnesses die | unopenable 10%, audit | 717958301 | 187,600 | 0 | 3.7 | the same day after the fix |
+
+The fuzzer ran on 97c0d2c for 3 minutes, in one process confined to 4 cores: 6.7 million inputs and no finding.
 
 ## Findings
 
-**1. Deposits with receipts showed as free while the lots were sealed.** Four accounts each lacked one deposit. All
-four bids were in the last receipted batch of a killed validator's lane. A process counted a batch only once it was
-firm, that is, once it had seen the next certificate, and only the dead owner and its clients had seen that one. No money was
-at risk, since funds are judged from the cut, but the promise is "deposits held", and with no quorum the view stayed wrong.
-The simulator could not see it, because it checks the ledger's balances and not this view.
+**1. Validators that were always busy drew bids and held them up.** With six equivocators, 539 bids sent 1 to 4 s before the
+close missed it, and others waited 9 s while the median was 200 ms. An equivocator's lane soon sticks, and a stuck lane
+answers `BUSY`. The client did not hold that against it, preferred it for having the least in flight, and then backed off
+as if the whole cluster were full. Now a validator that is busy and has served nothing for a second, while others have,
+is avoided like a silent one (850653e). The same day then missed none, and its longest wait from 12 to 4 s before the close was 650 ms.
+The rule needs recent receipts from others, so it does not help a trader's first bid.
 
-Counting every certified batch at once would check most signatures twice, or need a second path through the checker.
-Instead a lane that has not moved for a second has its last batch counted (123618f). The window is a few milliseconds
-for each lane, so the two later passes prove little; the test in `AdmissionTest` fails without the fix.
+**2. The generator ran out of files, and the day ended with no record.** A client keeps two connections, but dials
+more when validators are slow or dead: a later day counted three an account. With 6,680 accounts that is the limit of 20,000. Bidders'
+connections are now closed before the record is written (3695a4b). No test covers this; the same day was run again. It
+missed 2,230 bids, at a load of 131 and probably at the limit on files too. The two causes were not told apart. A day of 5,000
+accounts, which peaked at 14,900 files, missed none.
 
-**2. The `liars` schedule had five liars.** `bad_blind` must start before the listing, so it assumed that validator 1
-leads. In these runs the leader was usually 2, never 1. The lie went to a validator that already sent bad shares, and the
-record named another. `bad_blinds` had the same fault. That lie now names validators by number (f327837).
+**3. A host that was being stopped blamed its validators.** `rehearse validators` kills its processes on SIGTERM, and its
+loop could write one more report, which counted those kills as "stopped by itself". The first time, the guess was that the
+script around it had signalled the whole process group. The script was changed, and the failure came back twice on the
+frozen code. `SupervisorTest` shows the real cause, and that a true crash still counts (1459da7).
 
-**3. `split_close` leaves neither side a quorum.** It shows that nothing is acknowledged or opened during a partition,
-but not the split close that matters most, where one side still acknowledges while the other cannot see it. `isolate_spare` does, so both
-were run. In the same way, the schedules with restarts need the full 120 s on a busy machine.
+**4. The `liars` schedule had five liars when the leader was 17 or higher.** Its wrong blind goes to validator 21, and the other
+lies were counted from the leader onto it. They now pass over it, and `WorkloadTest` tries every leader.
 
-**4. `replace_disks` in 24 s destroys the cluster.** The guess that the wipes outrun the refills was right. A disk went
-every 1.04 s, and the logs show that no wiped validator ever finished recovery. Receipts stopped 16 s before the close,
-and in the end all 21 were empty at once. The 15,058 acknowledged bids were gone. The cluster published nothing,
-and did not start afresh. Seven validators in 6 s did the same.
+**5. Left alone: stalling leaders cost 1.5 s each.** Six in a row put the close entry at 9.6 s, because they still answer
+the probes that find a dead leader. With wrong blinds and shares too, results took 13 to 15 s for an eighth or a sixth of a day.
+The whole day has not been run so, and would come nearer to the 30 s. The promises now say this.
 
-**5. Left alone: under overload, a bid sent seconds before the close can miss it.** In `kill_entry`, 88 bids due within
-25 ms of each other, 2.5 s before the close, were never certified, though at least 14 validators were up throughout and bids
-on either side had receipts within a second. They were probably one request at one slow validator: a client hedges
-without credit only after three times its usual patience, which was then longer than the time left. That was not
-confirmed, since the record does not say where a bid was sent.
+**6. Left alone: with their own connections, a few bids sent 1 to 2 s before the close still miss it** when validators lie or die and the
+machine is overloaded: 1 to 197 a day, apart from finding 2. Nothing promises a receipt. The 88 bids that `kill_entry` lost in
+1.0.0 did not recur in three days with a quorum up and files to spare. Two such days on cold validators also began
+with waits of up to 17 s, which passed as the day went on.
 
-## The repeat, after the last fixes
+## What the check of 1.0.0 found
 
-The same script judged 12 more days of 75,000 bids, with new seeds, on one shared machine (load 20 to 110). Each ran once,
-and **all passed both checkers**. The last three repeat schedules after 9b97379, which changed recovery.
+It ran 34 days of 75,000 bids, and small workloads written from the format alone. Its tables are in this file at 89c0d49.
 
-| schedule | seed | day, s | acknowledged | missed | results, s | what the record shows |
-| --- | --- | --- | --- | --- | --- | --- |
-| *at 617d152* | | | | | | |
-| `no_quorum` | 491729190 | 120 | 57,890 | 13,871 | sealed | no stamp after the kill; deposits held |
-| `liars` | 368683821 | 40 | 71,833 | 0 | 10.0 | 6 liars: 3 to 7, and 21 |
-| `kill_entry` | 408168875 | 40 | 73,906 | 0 | 2.0 | 59 bids were certified in a dying lane and got no receipt from it |
-| `isolate_spare` | 496338195 | 40 | 74,256 | 0 | 1.6 | the 7 had the result 0.2 s after the heal |
-| `empty_disks` | 883805870 | 120 | 74,307 | 0 | 1.8 | the 6 refilled in 9 s, then were part of the only 14 |
-| `kill_all_after` | 140179744 | 40 | 74,150 | 0 | 14.3 | 7 to 8 s of that was the restart |
-| `old_disks` | 1058964766 | 120 | 74,356 | 0 | 2.0 | the 6 refilled in 9 s, then were part of the only 14 |
-| `kill_successors` | 869843803 | 40 | 74,170 | 0 | 1.4 | 2 to 8 were killed |
-| `kill_entry`, 7 validators, 3 shards | 43251113 | 40 | 74,083 | 0 | 1.6 | 2 were killed in the last 0.5 s |
-| *at 9b97379* | | | | | | |
-| `kill_all_after` | 234672896 | 40 | 74,184 | 0 | 11.9 | 6 s of that was the restart |
-| `empty_disks` | 109433453 | 120 | 74,367 | 0 | 1.9 | the 6 refilled in 12 s |
-| `liars` | 837000923 | 40 | 73,908 | 0 | 8.1 | 6 liars |
+- **Deposits with receipts showed as free while the lots were sealed.** A process counted a batch only once it had seen the next
+  certificate, and only a dead owner and its clients had seen that one. Now a lane that has not moved for a second has its last batch counted (123618f).
+- **`split_close` leaves neither side a quorum**, so it is not the brief's case, where one side still acknowledges. `isolate_spare` is.
+- **`replace_disks` in 24 s destroys the cluster.** The wipes outran the refills, all 21 were empty at once, and 15,058
+  acknowledged bids were gone. That is outside the fault model. The cluster published nothing, and did not start afresh.
+- **A failed write stops a validator**, as it should, and the other 3 of 4 finished the day with no bid missed.
 
-Three changes that touch tests were also read, to see whether they had lost strictness.
+## Not checked here
 
-- **`liars` (f327837) is stricter than before.** Openers take shares in order of arrival, so a high number does not keep
-  the wrong blind out of use. If the leader were 17 or higher, two lies would fall on validator 21 again, and nothing
-  checks for that. The record's `faults.csv` would show it.
-- **`MarketTest` (01c3fa6, 0daf1b9) is a little weaker.** It expects the same values, and its polling only reads. But it
-  waits up to 60 s where the promise says a few, and passes over any wrong value on the way, not only the stale one. Its
-  check of funds under a waiting payout now passes on the trader's own receipts alone, so it no longer shows that the
-  client uses the validators' `held`. It still checks `held` itself. Both are since mended: it passes over only the stale
-  value, for 5 s, and repeats the check of funds with the trader's store emptied.
-- **Stalled tips (123618f) are sound.** A slot counts once, a tip gives no receipt, and the cut and the ledger do not read
-  this view. The test would fail without the sweep, or if a deposit counted twice. It does not cover a withdrawal in a
-  stalled tip, which frees its deposit in the view although the cut could still leave it out. That was a
-  real fault, since mended ([the simulator's journal](simulator.md#two-more-found-by-reasoning)).
-
-## Not checked
-
-Separate machines, real power loss, a whole standard day, and any fault but `kill_entry` on more than one shard.
+Separate machines, real power loss, a whole standard day, and 21 validators with several shards. No liar on real
+processes puts a badly signed bid in its lane, so false vouching had nothing to hide.
