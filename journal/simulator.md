@@ -144,5 +144,6 @@ the machines simply report 200 ms. With the real code, the slowest of 35 such da
 | cea9452 | 93,600 finished of 100,800 | seeds 129687 and 190088: the lost batch of a vote in flight |
 | 754bb00 | 82,720 finished of 100,320 | seed 376443: the lock whose body nobody had |
 | 9b97379 | 101,480, seeds from 300000, a tenth of them 14 of 21 | none |
+| 8f9c92b | 14,530, seeds from 1000001 and 3000001, the first with lowered thresholds and cabals | none |
 
 Each bug showed about once in 50,000 to 80,000 days, so one clean sweep does not rule out another as rare.
