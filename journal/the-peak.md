@@ -30,8 +30,9 @@ I expected stopping share work to cost about 0.7 s of the time to results. It ga
 also leaves a storm of retries for the opening to compete with. Niceness had not been enough: it does not reach a core's other
 thread, nor the host's limit on the whole machine.
 
-It did cost with 7 down and connections shared. A round then waits for the slowest of 14 and is longer for that alone, so
-share work stopped on machines that had room. The threshold is higher in that state.
+With 7 killed and connections shared, results took 5.4 s. A round then waits for the slowest of 14 and is longer for that
+alone, so I guessed that share work was stopping on machines that had room, and raised the threshold in that state. The next run
+took 5.6 s: the 14 are simply short of processor time.
 
 ## Bursts
 

@@ -32,27 +32,44 @@ Voters could skip the certificate when they voted for its batch themselves, and 
 most of a round's cost, but a lying owner could then backdate its stamps and win ties, unless the tally verified them
 again. Pipelining batches would save about half a beat, 15 ms, for twice the rounds.
 
+## From 5.4 s to 2.2 s
+
+Release 1.0.0 took 5.4 s and 2,760 µs a bid, and 30.4 s with a validator that had missed the rush. Its profile said that tuning
+would not do: all 21 validators did every step for every bid. What changed is in [less work for each bid](less-work-for-each-bid.md),
+[cheaper arithmetic](cheaper-arithmetic.md), [the tally](tally.md), [the warm-up](warm-up.md), [rounds](rounds.md) and
+[the peak](the-peak.md). The slow reading of rows was the client's HTTP/2 window. Single runs of the whole day, with shared connections:
+
+| commit | what it added | rush wait | results | CPU per bid |
+| --- | --- | --- | --- | --- |
+| 9b97379 | | 487 ms | 5.4 s | 2,758 µs |
+| c78f600 | most of the above | 537 ms | 3.2 s | 1,538 µs |
+| f3fcf59 | bursts skip the beat; work moves off validators that are behind | 392 ms | 2.6 s | 1,526 µs |
+| 8cc2a18 | the generator's heap no longer grows; witnesses' signatures are checked together | 222 ms | 2.3 s | 1,412 µs |
+
+Twice the worst second was not where I looked for it. It was not the last one but one with a burst, and then one in which the
+generator itself stalled.
+
 ## Where the time still goes
 
-On the separate machines, whose four cores are probably two cores' threads, arithmetic takes about twice what the
-benchmarks give on one idle core: 50 to 60 µs for each bid and validator before the unlock. The messages of one calm
-close, as one validator received them:
+On the separate machines arithmetic takes about twice what the benchmarks give on one idle core, probably because their four
+cores are two cores' threads. One validator's steps at 97c0d2c, in ms after the close:
 
-| after the close | what |
-| --- | --- |
-| 0 to 0.25 s | reports, and the cut in the log |
-| to 2.8 s | about 130 chunks that had no combination yet. Two background threads manage about 36,000 bids a second, and the last seconds bring more |
-| 2.8 to 3.0 s | the hold, the unlock and the release |
-| to 4.2 s | 48 MB of keys arrive and are checked |
-| to 5.3 s | the tally and its signatures |
+| step | calm, shared | calm, own connections | 7 killed | 3 wrong blinds (8cc2a18) |
+| --- | --- | --- | --- | --- |
+| close entry | 180 | 173 | 191 | 135 |
+| unlock: the last chunks are combined | 728 | 1,746 | 3,265 | 841 |
+| amounts: keys made and witnessed | 2,012 | 3,072 | 5,291 | 7,367 |
+| result | 2,091 | 3,162 | 5,551 | 7,462 |
 
-The CPU of one validator over the first whole day, in seconds: share work and checks 105 (about 25 of it the takeover
-above), core 38, HTTP 28, compiler 19, collector 14, peers 14, store 13, entry checks 9. The tunnels between the machines
-took 42 more. So 3 s and 1,500 µs need less arithmetic for each bid, not tuning. The next things to try are to check
-only the winners' keys before the result, and to give background work all the cores until rounds slow down.
+- **The aim of 1 s** is out of reach of this design on these machines. Making each key once and checking it seven times takes
+  1.3 s with all cores busy.
+- **With own connections** share work gives way in the last seconds, and the second that it loses comes after the close.
+- **With 7 down** each of the 14 shares every bid instead of two thirds of them, and witnesses half instead of a third.
+- **With wrong blinds** nearly every chunk is combined again after the unlock.
 
-A validator that missed the whole rush has all of that to do after the close, on a cold JVM. That took 30.4 s.
+One validator's CPU over a calm day with shared connections, in seconds: share work and checks 44, core thread 23, peers 10, store 10,
+entry checks 5, compiler 5, HTTP 3 and collector 3. Own connections add 11 to HTTP and 2 to the collector. The aim of 1,000 µs a bid is
+71 s, and the next largest saving would be fewer lanes in the quiet part of the day, whose rounds cost the same however empty.
 
-On one machine a quarter day uses 2,800 core-seconds, about 22 of the 32 cores throughout, and its results take 7 s. The
-likely cause is that the beat, tuned on separate machines, now stays fast there and its rounds crowd out the share work.
-That has not been profiled. [Lanes or log](lanes-or-log.md) shows how much less one chain costs on such a machine.
+A receipt's median of 120 ms in the last 10 s is the client's round trip (23), the entry check and the wait for a round (about 25), and
+two rounds of about 35. The floor of three round trips is 71 ms on these machines.
