@@ -1,0 +1,63 @@
+# All 21 validators on one machine
+
+The targets on 32 cores are a rush wait of 250 ms and results in 3 s for a quarter day, and results in 30 s for the whole day,
+which had never been run there. Every run below was on an otherwise idle AMD EPYC of family 25. It has only AVX2, and does
+a bid's arithmetic about three times slower than family 26. The final runs are in [the figures](../docs/performance.md#on-one-machine).
+
+## What limits it
+
+One run of each day at 935781f, reading every thread's processor time once a second and logging safepoints:
+
+| | quarter day | whole day |
+| --- | --- | --- |
+| rush wait; missed | 239 ms; 0 | 23,314 ms; 5,671 |
+| results | 3.16 s | 20.4 s |
+| the unlock, after the close | 1.45 s | 15.8 s |
+| from the unlock to the amounts | 1.53 s | 4.4 s |
+| cores idle in the last 3 s | 2 to 4 | 0.1 to 0.4 |
+| longest pause of a validator | 145 ms | 231 ms |
+| of which waiting for its threads to stop | 121 ms | 191 ms |
+| the machine's memory in use | 26 GB | 56 GB |
+
+**The quarter day's results are bound by arithmetic.** From the close to the result the machine is full, and the workers take
+about 66 processor seconds. Half goes before the unlock, on the rows and on the chunks that were not whole or not done at the close.
+The other half computes the keys and has six witnesses check them, at about 85 µs a bid. The compiler takes about two cores
+meanwhile, in spite of the warm-up.
+
+**Its rush wait is set by single seconds far from the close**, where the beat is 60 ms and the median wait about 110 ms. In
+the final runs the worst seconds were 80, 60 and 48 before the close, and the last ten stayed under 240 ms. I take them to be the day's
+bursts, but did not match them to the workload.
+
+**The whole day does not fit in 32 such cores.** Share work yields, but still gets 12 to 17 cores in the last seconds, and what it
+falls behind by is the 14 to 18 s before the unlock. The first run missed bids: its median wait reached 430 ms, and collections
+waited up to 150 ms for threads to stop, which is [the cost of niceness](workers.md#what-niceness-costs). The three final
+runs missed none. Client fixes landed in between, but I have not shown that they are the reason.
+
+## What I tried
+
+The load generator built its history on every core while the validators were opening the bids, which took 1.5 to 2 processor
+seconds. Since fd180a7 it waits for the results. The gain is smaller than the spread between runs.
+
+Then, at fd180a7, two settings of the validators' JVMs. To fit in more runs, the quarter day's first 105 s were squeezed into 35. That
+spoils its early waits, so only the last ten seconds are compared. All five runs used one workload.
+
+| heap | processors for each JVM | results, s | worst of the last ten seconds, ms | all pauses from -10 to 2.5 s | the longest, ms |
+| --- | --- | --- | --- | --- | --- |
+| 696 MB (the default) | 4 (the default) | 3.32 | 267 | 6.2 s | 236 |
+| 1,700 MB | 4 | 2.81, 3.00 | 180, 213 | 2.3, 1.9 s | 88, 65 |
+| 1,700 MB | 2 | 2.86, 3.11 | 194, 175 | 2.0, 1.9 s | 41, 45 |
+
+A whole day with 3,800 MB and 2 processors had a rush wait of 634 ms, 221 missed bids and results in 26.3 s. The host withheld
+about a tenth of the processor time in that run, so it compares with no other.
+
+**Neither setting is the default.** The larger heap looks right: it cut the pauses to a third, for 17 GB more memory. But it missed the commit
+that was measured, and the one default run here was the slowest of five default quarter days (2.89 to 3.32 s), so the gain in
+results may be much less than the table suggests. To try it: `--jvm-flag=-Xmx1700m`.
+
+## Wrong guesses, and what is left
+
+- I expected the generator's stalls to matter. At the 99.9th percentile it was 6 ms late on the quarter day and 19 ms on the whole.
+- I expected fewer threads to bring results sooner. They shortened only the pauses.
+- A rehearsal does not refuse a day that is too large for the machine's memory. Each process gets 160 MB of heap and 1,500 bytes a bid.
+- Not tried: `SCHED_IDLE` for share work, which would starve the threads that a collection waits for; and shorter weights in the witnesses'
+  check, which changes a security margin and needs a review.
