@@ -49,6 +49,10 @@ would not do: all 21 validators did every step for every bid. What changed is in
 Twice the worst second was not where I looked for it. It was not the last one but one with a burst, and then one in which the
 generator itself stalled.
 
+Three of the last runs failed the check that a stamp lies within its bid's wait, as had [the tenfold day](scale-out.md). The machines
+had been up for one to two hours with nothing setting their clocks, and ICMP timestamps showed them up to 280 ms apart, against the 100 ms
+that the check allows. I should have measured that before each run.
+
 ## Where the time still goes
 
 On the separate machines arithmetic takes about twice what the benchmarks give on one idle core, probably because their four
