@@ -6,8 +6,9 @@ import java.util.Arrays;
 
 /**
  * Whether this process is much slower than a quorum, and so a poor place for a bid. It is if, in two thirds of
- * the lanes, half the batches are certified before it has looked at them. A quorum looks at every batch in time, so a
- * cluster that is slow all over does not make its members so, and liars own too few lanes.
+ * the lanes, half the batches are certified before it has looked at them. A quorum looks at every batch in time, so
+ * the average process is late for at most n - q in n of them, however slow the cluster. That makes it unlikely, but not
+ * impossible, that most are behind at once. Liars own too few lanes to make one so.
  */
 final class Lag {
     private static final long WINDOW_NS = Duration.ofSeconds(1).toNanos();
