@@ -39,6 +39,7 @@ public record Report(
             long revealed,
             long longestRecoveryMs) {
         public static final Counts NONE = new Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        static final Counts UNFINISHED = new Counts(1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Counts plus(Counts other) {
             return new Counts(

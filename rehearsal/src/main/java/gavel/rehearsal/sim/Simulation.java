@@ -24,8 +24,10 @@ import gavel.rehearsal.sim.world.Network;
 import gavel.rehearsal.sim.world.Scale;
 import gavel.rehearsal.sim.world.Weather;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +45,9 @@ public final class Simulation {
 
     /** Far more than any day needs. Past it, something is spinning. */
     private static final long MOST_EVENTS = 20_000_000;
+
+    /** The same, for work inside one event. */
+    private static final Duration MOST_CPU = Duration.ofMinutes(5);
 
     private final long seed;
     private final Dice dice;
@@ -85,13 +90,20 @@ public final class Simulation {
     public static Report run(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
         Simulation day = new Simulation(seed, resize, detail, trace);
         try {
-            day.live();
-            return day.report(Optional.empty());
+            return CpuLimit.call(MOST_CPU, day::judge);
+        } catch (Violation overrun) {
+            return new Report(seed, day.size, Report.Counts.UNFINISHED, new TreeMap<>(), 0, Optional.of(overrun));
+        }
+    }
+
+    private Report judge() {
+        try {
+            live();
+            return report(Optional.empty());
         } catch (Violation violation) {
-            return day.report(Optional.of(violation));
+            return report(Optional.of(violation));
         } catch (RuntimeException thrown) {
-            return day.report(
-                    Optional.of(new Violation(Invariant.NOTHING_THROWS, "outside the core: " + thrown, thrown)));
+            return report(Optional.of(new Violation(Invariant.NOTHING_THROWS, "outside the core: " + thrown, thrown)));
         }
     }
 
@@ -258,6 +270,7 @@ public final class Simulation {
             long lookNs = Math.min(limitNs, agenda.nowNs() + LOOK_EVERY_NS);
             while (agenda.step(lookNs)) {
                 PROGRESS.require(agenda.eventCount() < MOST_EVENTS, () -> "the day never runs out of events");
+                PROGRESS.require(!Thread.currentThread().isInterrupted(), () -> "the day was given up");
             }
         }
     }
