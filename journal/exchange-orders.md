@@ -31,9 +31,11 @@ and a snapshot with no record is encoded as before.
 
 ## Corrected reserves
 
-Sealing was random, so a repeat and a correction looked alike. Refusing every repeat would break "give it again". A note on the
-exchange's disk would be lost on another machine. The randomness now comes from the exchange's key and all the reserves, and
-the client compares digests. The price is that whoever has that key can check a guess at the whole list of reserves.
+Sealing was random, so a repeat and a correction looked alike. Refusing every repeat would break "give it again". The first
+answer took the randomness from the exchange's key and all the reserves, and compared digests. It worked on any machine, and so it also
+let a thief of the key try guesses, which finds the reserves of an auction with few lots. Any test of equality that needs only the key does
+that. So a random salt for each auction goes in too, kept beside the file that has the reserves in the clear. On another machine a repeat
+is refused with the same words as a correction, which is a true answer and changes nothing.
 
 ## The heir
 

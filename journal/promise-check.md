@@ -379,10 +379,10 @@ At a load of 100 the same day missed none.
 
 The same checker then ran new seeds at d998b84, where 26 days passed, and after the last fixes at 4c97efb, where 17 passed and one failed.
 
-**17. Not fixed: balances could not be read without a quorum.** In `no_quorum` (10 validators, seed 776692653), no 4 of the 6 survivors gave the same
-balances. Nothing wrong was served, and the lots stayed sealed. By reading, not by a replay: a reader now wants a held figure that lies between two honest views,
-which is sure only with 2(2q - n) - 1 answers. A bid stuck in the lanes of three survivors splits them three to three. Taking the lower figure would let liars
-lower it, so the refusal stays. Two other days of that schedule passed.
+**17. Balances could not be read without a quorum.** In `no_quorum` (10 validators, seed 776692653), no 4 of the 6 survivors gave the same
+balances. Nothing wrong was served, and the lots stayed sealed. A reader wanted a held figure that lies between two honest views,
+which is sure only with 2(2q - n) - 1 answers. A bid stuck in the lanes of three survivors splits them three to three. It now takes the lower figure when validators say that they hear
+no quorum. Liars could lower that, but such a read is already marked as one that cannot be relied on.
 
 ## Not checked here
 

@@ -226,7 +226,7 @@ callback, on a batch heard since, would have passed. The voter must now have hea
 vote for any unknown batch. It must now be on the owner's disk.
 
 **The argument did not cover derived randomness for reserves,** and the limits did not say that the exchange's key alone, with no
-validator, finds the reserves of an auction with few lots. In 1.2.0 that key told nothing. The page now says both.
+validator, finds the reserves of an auction with few lots. In 1.2.0 that key told nothing. [A salt](exchange-orders.md#corrected-reserves) has made that true again.
 
 ## What was tried and held
 
@@ -267,7 +267,5 @@ validator, finds the reserves of an auction with few lots. In 1.2.0 that key tol
 
 ## Still open
 
-- A trader's process reuses its comparison with the cluster for a minute in the rush, even one that timed out. That is a fair
-  trade, since a new process always waits for a quorum. A standby desk that is already running can double a bid within that minute.
 - A liar whose blind is not logged can offer one false proof after another. Each takes an urgent worker about 5 ms. Other forged
   commands could already do as much, and nothing bounds a peer's share of that time.

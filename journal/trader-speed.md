@@ -50,10 +50,10 @@ libsodium's WebAssembly was not tried, because it loads asynchronously and `new 
 
 ## Questions in the rush
 
-A bid is one request. The account takes 7 more and the comparison with the cluster 14, so asking with every call would multiply the
-rush by 22. A process now uses both answers for a second, and in the last two minutes for a minute, so it asks twice or three times in the rush.
+A bid is one request. The account takes 7 more and the comparison with the cluster 14. An old answer about the account may only let an
+entry through, since validators judge it again, so it is used for a minute. A mistake, a refusal, or a call with nothing to seal asks afresh.
 
-An old answer about the account may only let an entry through, since validators judge it again. A mistake, a refusal, or a call with
-nothing to seal asks afresh. An old comparison misses only what a second copy of the folder has sent within that minute. A restored
-folder is a new process, whose first new bid always waits for a quorum. So does every `gavel bid` command, which is the cost
-that remains. It has not been measured with 40,000 traders.
+The comparison was reused in the same way at first. A standby desk that had shown a preview could then double a bid which the main desk
+sent within that minute. Every call now waits for a comparison that began after it, and calls that wait together share one. So a program
+should give many bids in one call. Asking one validator would be cheaper, but a liar could hide the bid. Sealing the same wish into the same
+bytes would need no question, but would let a copy of the folder check guesses at later amounts. It has not been measured with 40,000 traders.

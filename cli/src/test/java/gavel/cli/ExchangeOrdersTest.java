@@ -3,6 +3,7 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -60,6 +61,22 @@ class ExchangeOrdersTest extends Market {
         assertThat(refused("exchange postpone %s --name typo --close +4h --reason Typo", right))
                 .contains("already postponed");
         ok("exchange cancel typo --reason Done");
+    }
+
+    /** If the key were enough to know the right reserve again, whoever stole it could try one after another. */
+    @Test
+    void theKeyAloneCannotTellARightGuessAtAReserveFromAWrongOne() throws IOException {
+        name = "guessed";
+        Instant close = Instant.now().plusSeconds(3600);
+        ok("exchange list %s --name guessed --close %s", file("secret", "lot,reserve\nnorth,10\n"), close);
+        Files.createDirectory(folder.resolve("thief"));
+        Ran right = run(
+                "exchange list %s --name guessed --close %s", file("thief/right", "lot,reserve\nnorth,10\n"), close);
+        Ran wrong = run(
+                "exchange list %s --name guessed --close %s", file("thief/wrong", "lot,reserve\nnorth,11\n"), close);
+        assertThat(right).isEqualTo(wrong);
+        assertThat(right.err()).contains("from another folder");
+        ok("exchange cancel guessed --reason Done");
     }
 
     @Test

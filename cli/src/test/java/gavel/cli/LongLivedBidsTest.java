@@ -14,8 +14,11 @@ import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A program that gets its {@link Bids} while the auction is open, and keeps it past the end. */
@@ -33,6 +36,27 @@ class LongLivedBidsTest extends Market {
     void itLearnsOfACancellation() throws Exception {
         open("gone");
         checkEnd("exchange cancel gone --reason Storm", "excluded", "gone was cancelled: Storm");
+    }
+
+    /** The last minutes are when an answer was most worth reusing, and when a standby is most likely to take over. */
+    @Test
+    void aStandbyThatHasJustLookedDoesNotDoubleABidPlacedSince() throws Exception {
+        enrol("standby");
+        ok("exchange list %s --name standby --close +100s", file("lots", LOTS));
+        Path copy = Files.createDirectory(folder.resolve("copy"));
+        try (Stream<Path> files = Files.list(folder.resolve(name))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+        }
+        withCluster(client -> {
+            Bids standby = new Trader(client, AccountFolder.open(copy)).bids(auction());
+            assertThat(standby.plan(WISHES, false)).hasSize(1);
+            ok("bid place north 200");
+            return assertThatThrownBy(() -> standby.place(WISHES, false, Progress.NONE))
+                    .hasMessageContaining("old copy");
+        });
+        ok("exchange cancel standby --reason Done");
     }
 
     private void checkEnd(String ending, String state, String refusal) throws InterruptedException {

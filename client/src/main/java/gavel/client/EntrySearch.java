@@ -55,6 +55,7 @@ final class EntrySearch {
     private final Queue<Integer> unasked = new ArrayDeque<>();
     private SlotMarks known;
     private long advancedNs = System.nanoTime();
+    private boolean makingDo;
     private int finished;
     private int failed;
     private int refused;
@@ -74,6 +75,15 @@ final class EntrySearch {
         var _ = CompletableFuture.supplyAsync(links::preference, links.loop()).thenAcceptAsync(this::begin);
         later(PATIENCE, this::watch);
         return result;
+    }
+
+    synchronized CompletableFuture<Entries> startFor(Duration patience) {
+        makingDo = true;
+        return start().orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS).exceptionallyAsync(_ -> found());
+    }
+
+    private synchronized Entries found() {
+        return Entries.concat(List.copyOf(found.values()));
     }
 
     private synchronized void begin(List<Integer> order) {
@@ -178,14 +188,16 @@ final class EntrySearch {
     private synchronized void finish() {
         advancedNs = System.nanoTime();
         if (++finished == cluster.quorum()) {
-            result.complete(Entries.concat(List.copyOf(found.values())));
+            result.complete(found());
+        } else if (finished + failed == cluster.size()) {
+            giveUp();
         }
     }
 
     private synchronized void fail(String why, boolean refusal) {
         trouble = why;
         refused += refusal ? 1 : 0;
-        if (++failed > cluster.size() - cluster.quorum()) {
+        if (++failed + (makingDo ? finished : cluster.quorum() - 1) >= cluster.size()) {
             giveUp();
         } else {
             askMore(1);

@@ -19,6 +19,7 @@ import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -46,23 +47,29 @@ public final class Exchange {
     }
 
     /**
-     * Seals the reserves on this machine, one for each lot in order, and lists the auction. If it is listed already with
-     * other reserves, the outcome is a refusal.
+     * Seals the reserves on this machine, one for each lot in order, and lists the auction. If it is listed already, the
+     * outcome is a refusal unless this process listed it, with these reserves.
      */
     public CompletableFuture<Outcome> list(Listing listing, List<Money> reserves) {
-        Instruction.ListAuction terms = ReserveSealing.terms(cluster, key, listing, reserves);
-        return Futures.then(
-                order(terms),
-                outcome -> outcome instanceof Outcome.Repeated
-                        ? Futures.map(
-                                areListed(terms),
-                                same -> same ? outcome : new Outcome.Refused(Refusal.OTHER_RESERVES, listing.name()))
-                        : CompletableFuture.completedFuture(outcome));
+        return list(ReserveSealing.terms(cluster, key, ReserveSealing.UNKEPT_SALT, listing, reserves));
     }
 
-    /** Whether this unsettled auction was listed with these very reserves. */
-    public CompletableFuture<Boolean> hasReserves(Listing listing, List<Money> reserves) {
-        return areListed(ReserveSealing.terms(cluster, key, listing, reserves));
+    /**
+     * The same, and any later process with this folder can repeat it too.
+     *
+     * @param salts keeps a file for each auction. With that and the key a guess at the reserves can be checked, so keep it
+     *     where the reserves are
+     */
+    public CompletableFuture<Outcome> list(Listing listing, List<Money> reserves, Path salts) {
+        return list(
+                ReserveSealing.terms(cluster, key, ReserveSealing.salt(salts, listing.id(cluster)), listing, reserves));
+    }
+
+    /** False only if this unsettled auction's salt is in the folder, and shows that it has other reserves. */
+    public CompletableFuture<Boolean> mayHaveReserves(Listing listing, List<Money> reserves, Path salts) {
+        return ReserveSealing.keptSalt(salts, listing.id(cluster))
+                .map(salt -> areListed(ReserveSealing.terms(cluster, key, salt, listing, reserves)))
+                .orElseGet(() -> CompletableFuture.completedFuture(true));
     }
 
     /** Gives the cancellation to every validator, so that they hold it even while they lack a quorum. */
@@ -96,6 +103,16 @@ public final class Exchange {
     /** Signs the instruction, and sends it until its outcome is certain or the future is cancelled. */
     public CompletableFuture<Outcome> order(Instruction instruction) {
         return send(sign(instruction));
+    }
+
+    private CompletableFuture<Outcome> list(Instruction.ListAuction terms) {
+        Outcome other =
+                new Outcome.Refused(Refusal.OTHER_RESERVES, terms.listing().name());
+        return Futures.then(
+                order(terms),
+                outcome -> outcome instanceof Outcome.Repeated
+                        ? Futures.map(areListed(terms), same -> same ? outcome : other)
+                        : CompletableFuture.completedFuture(outcome));
     }
 
     private CompletableFuture<Boolean> areListed(Instruction.ListAuction terms) {

@@ -155,7 +155,11 @@ final class Inquiry<T> {
         }
         boolean stale = System.nanoTime() - round.startNs > LONGEST.toNanos();
         boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
-        if (makingDo && agreeing >= overlap && round.unasked.isEmpty() && round.overdue == round.flying) {
+        // Without a quorum too few may be up for any answers to suffice, and the caller is told so.
+        if ((makingDo || round.withoutQuorum)
+                && agreeing >= overlap
+                && round.unasked.isEmpty()
+                && round.overdue == round.flying) {
             settle(round, alike);
         } else if (hopeless && round.archived >= overlap) {
             result.completeExceptionally(new ClusterException(

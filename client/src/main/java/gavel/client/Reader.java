@@ -28,6 +28,7 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -290,6 +291,12 @@ public final class Reader {
         return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start();
     }
 
+    /** The same, but without q validators' answers by then it gives what the others have shown, and so it never fails. */
+    public CompletableFuture<Entries> unknownEntriesWithin(
+            Duration patience, Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).startFor(patience);
+    }
+
     /**
      * One account. {@code key} is its present one, or the exchange's. What is held lies between honest validators' views.
      * If too few answer to show that, it may be lower but never higher, which would stop the trader's bids at the check
@@ -307,7 +314,8 @@ public final class Reader {
     }
 
     /**
-     * Every account's balance, for the exchange. What is held lies between honest validators' views.
+     * Every account's balance, for the exchange. What is held lies between honest validators' views, but may be lower in
+     * one of the {@link Client#answersWithoutQuorum}.
      *
      * @param after an auction that has ended, and whose end the balances must include
      */

@@ -6,34 +6,74 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.DurableFiles;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
- * Seals reserves so that the same ones always give the same ciphertexts, which is how the exchange tells a repeat from a
- * correction without opening anything. The randomness comes from its secret key, the auction and all the reserves together.
+ * Seals reserves so that the same ones with the same salt give the same ciphertexts, which is how the exchange tells a repeat
+ * from a correction without opening anything. Whoever can do that can check a guess, so the key must not be enough for it.
  */
 final class ReserveSealing {
-    private static final Domain SEED = new Domain("reserve-seed");
+    private static final Domain SEED = new Domain("salted-reserve-seed");
     private static final Domain STREAM = new Domain("reserve-randomness");
+
+    /** For listings whose salt is kept nowhere. It ends with the process. */
+    static final byte[] UNKEPT_SALT = newSalt();
 
     private ReserveSealing() {}
 
-    static Instruction.ListAuction terms(Cluster cluster, SigningKey exchange, Listing listing, List<Money> reserves) {
+    static Optional<byte[]> keptSalt(Path folder, Digest auction) {
+        Path file = folder.resolve(auction.toString());
+        try {
+            return Files.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The auction's salt in this folder, which is made if there is none. */
+    static byte[] salt(Path folder, Digest auction) {
+        return keptSalt(folder, auction).orElseGet(() -> {
+            byte[] salt = newSalt();
+            try {
+                DurableFiles.createSecret(folder.resolve(auction.toString()), salt);
+                return salt;
+            } catch (UncheckedIOException _) {
+                // Another command was quicker, or the folder is read-only. That must not keep the lots off the market.
+                return keptSalt(folder, auction).orElse(UNKEPT_SALT);
+            }
+        });
+    }
+
+    static Instruction.ListAuction terms(
+            Cluster cluster, SigningKey exchange, byte[] salt, Listing listing, List<Money> reserves) {
         Digest auction = listing.id(cluster);
         MessageDigest secrets = SEED.start();
         secrets.update(exchange.seed());
         secrets.update(auction.bytes());
         reserves.forEach(reserve -> secrets.update(Amounts.encode(reserve)));
-        Digest seed = Digest.read(secrets.digest(), 0);
+        Digest seed = Digest.read(secrets.digest(salt), 0);
         AtomicLong counter = new AtomicLong();
         RandomGenerator random =
                 () -> STREAM.hash(seed, counter.getAndIncrement()).w0();
         return new Instruction.ListAuction(listing, new Sealer(cluster, auction).reserves(reserves, random));
+    }
+
+    private static byte[] newSalt() {
+        byte[] salt = new byte[Digest.SIZE];
+        new SecureRandom().nextBytes(salt);
+        return salt;
     }
 }

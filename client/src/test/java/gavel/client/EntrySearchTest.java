@@ -13,6 +13,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
@@ -78,6 +79,18 @@ class EntrySearchTest {
         assertThatThrownBy(() -> search(List.of()))
                 .isInstanceOf(ClusterException.class)
                 .hasMessageContaining("7 validators must list the account's entries");
+    }
+
+    @Test
+    void butWhatTheyHaveShownIsKeptForACallerThatGoesOnWithoutOne() {
+        Entries real = entry(KEY, 1);
+        IntStream.rangeClosed(ScriptedCluster.QUORUM, ScriptedCluster.SIZE).forEach(servers::stop);
+        servers.script = asked -> answer(asked, List.of(), asked.validator() == 1 ? List.of(real) : List.of());
+        assertThat(network.client()
+                        .reader()
+                        .unknownEntriesWithin(Duration.ofMinutes(1), AUCTION, "anna", KEY, List.of())
+                        .join())
+                .isEqualTo(real);
     }
 
     @Test

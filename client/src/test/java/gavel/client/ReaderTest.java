@@ -99,6 +99,22 @@ class ReaderTest {
                 .hasMessageContaining("no 4 validators gave the same answer");
     }
 
+    /** A bid that is stuck in the lanes of half the survivors splits them for as long as the quorum is away. */
+    @Test
+    void survivorsWithoutAQuorumWhoDifferOnWhatIsHeldStillGiveBalances() {
+        IntStream.rangeClosed(ScriptedCluster.QUORUM, ScriptedCluster.SIZE).forEach(servers::stop);
+        servers.script = asked -> {
+            asked.http().response().putHeader(Urls.WITHOUT_QUORUM_HEADER, "1");
+            Balance view = viewOf(asked, 0).withHeld(new Money(asked.validator() % 2 == 0 ? 100 : 150));
+            asked.reply(new Replies.Balances(List.of(view), Optional.empty()));
+        };
+        Client client = network.client();
+        assertThat(client.reader().balances(KEY, Optional.empty()).join())
+                .extracting(Balance::held)
+                .containsExactly(new Money(100));
+        assertThat(client.answersWithoutQuorum()).isOne();
+    }
+
     /** The first to be asked lie, and no two of the honest agree, as while bids arrive. */
     private static Balance viewOf(ScriptedCluster.Asked asked, long lie) {
         Money held = new Money(asked.turn() < ScriptedCluster.LIARS ? lie : 100 + asked.validator());

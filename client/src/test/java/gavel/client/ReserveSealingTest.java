@@ -52,13 +52,14 @@ class ReserveSealingTest {
     @Test
     void everyReleaseSealsTheSameReservesAlike() {
         byte[] last = Wire.encode(seal(EXCHANGE, 1, 100, 250).getLast());
-        assertThat(TEST.hash(last)).hasToString("ab9c6ee59baa7e333ae5a6be8d0e30fcc650eca2ffbce66c22eac0923d62f1ae");
+        assertThat(TEST.hash(last)).hasToString("85767df71b4dbf9bced7dfb572337eb689007601236d1e71f0427b4234838f2a");
     }
 
     private static List<Ciphertext> seal(SigningKey exchange, long closeNs, long... cents) {
         Listing listing = new Listing("day", closeNs, List.of(Listing.Lot.named("north"), Listing.Lot.named("south")));
         List<Money> reserves = LongStream.of(cents).mapToObj(Money::new).toList();
-        return ReserveSealing.terms(CLUSTER, exchange, listing, reserves).reserves();
+        return ReserveSealing.terms(CLUSTER, exchange, new byte[32], listing, reserves)
+                .reserves();
     }
 
     /** The commitment to the proof's nonce. */

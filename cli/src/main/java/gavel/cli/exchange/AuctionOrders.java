@@ -45,6 +45,11 @@ final class AuctionOrders {
         /** Runs once the file and the time have passed every check. */
         abstract void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow);
 
+        /** Beside the file, since whoever can read there has the reserves anyway. */
+        final Path salts() {
+            return file.resolveSibling(".gavel-salts");
+        }
+
         /** A close that counts from now would name another auction next time. */
         @Override
         final String howToRepeat() {
@@ -68,7 +73,7 @@ final class AuctionOrders {
             }
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
             makeWay(client, listing, reserves, fromNow);
-            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves));
+            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts()));
             Digest id = listing.id(client.cluster());
             print(
                     new Listed(changed, id, name, listing.closeNs(), lots.size()),
@@ -136,7 +141,7 @@ final class AuctionOrders {
             }
         }
 
-        /** Whether {@code latest} has these lots and reserves, and took the place of an auction that was cancelled for this reason. */
+        /** Whether {@code latest} has these lots, may have these reserves, and took the place of an auction that was cancelled for this reason. */
         private boolean madeBySameCommand(
                 Client client, List<AuctionInfo> all, AuctionInfo latest, Listing listing, List<Money> reserves) {
             Listing sameLots = new Listing(listing.name(), latest.closeNs(), listing.lots());
@@ -148,7 +153,7 @@ final class AuctionOrders {
                             .findFirst()
                             .flatMap(AuctionInfo::reason)
                             .equals(Optional.of(reason))
-                    && Futures.await(client.exchange(key()).hasReserves(sameLots, reserves));
+                    && Futures.await(client.exchange(key()).mayHaveReserves(sameLots, reserves, salts()));
         }
     }
 

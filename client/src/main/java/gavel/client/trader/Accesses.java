@@ -1,14 +1,20 @@
 package gavel.client.trader;
 
 import gavel.client.Futures;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Asks for an account's {@link Access} to one auction, as seldom as is safe. Thread-safe. */
+/** Asks for an account's {@link Access} to one auction as seldom as is safe, and has callers share the answer. Thread-safe. */
 final class Accesses {
+    /** An old answer only lets entries through, which validators judge again. */
+    private static final long KEPT_NS = Duration.ofMinutes(1).toNanos();
+
     private final Trader trader;
     private final AuctionStage stage;
-    private final SharedAnswer<Access> answer = new SharedAnswer<>();
+    private @Nullable CompletableFuture<Access> answer;
+    private long askedNs;
     private @Nullable CompletableFuture<Terms> terms;
 
     Accesses(Trader trader, AuctionStage stage) {
@@ -17,39 +23,38 @@ final class Accesses {
     }
 
     /** Whether {@link #recent} would ask nobody. */
-    boolean isRemembered() {
-        return answer.hasAnswer(stage.answersLast());
+    synchronized boolean isRemembered() {
+        return answer != null && answer.state() == Future.State.SUCCESS && System.nanoTime() - askedNs < KEPT_NS;
     }
 
     Access recent() {
         AuctionStage.requireOpen(stage.lastHeard());
-        return Futures.join(asked());
-    }
-
-    void askAhead() {
-        var _ = asked();
+        return Futures.join(ask());
     }
 
     /** One that had not come when this was called. */
     Access current() {
-        answer.forgetAnswer();
+        forget();
         return recent();
     }
 
-    /** For when a validator's refusal shows that the last one may be out of date. */
-    void forget() {
-        answer.forgetAnswer();
+    /** For when the last one may be out of date. One that is still on its way is kept, or many callers at once would each ask. */
+    synchronized void forget() {
+        if (answer != null && answer.isDone()) {
+            answer = null;
+        }
     }
 
-    private CompletableFuture<Access> asked() {
-        return answer.get(stage.answersLast(), () -> Access.ask(trader, stage, terms()));
-    }
-
-    /** The listing never changes, since the auction's id is its hash. */
-    private synchronized CompletableFuture<Terms> terms() {
+    synchronized CompletableFuture<Access> ask() {
+        // The listing never changes, since the auction's id is its hash.
         if (terms == null || terms.isCompletedExceptionally()) {
             terms = trader.client().reader().listing(stage.lastHeard().id()).thenApply(Terms::new);
         }
-        return terms;
+        if (answer == null || (answer.isDone() && !isRemembered())) {
+            CompletableFuture<Terms> lots = terms;
+            askedNs = System.nanoTime();
+            answer = CompletableFuture.supplyAsync(() -> Access.ask(trader, stage, lots), Thread::startVirtualThread);
+        }
+        return answer;
     }
 }

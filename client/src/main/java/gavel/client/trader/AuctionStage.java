@@ -3,18 +3,12 @@ package gavel.client.trader;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Reader;
-import gavel.client.Times;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Follows one auction's stage. It never goes back, though validators that lag may say so. Thread-safe. */
 final class AuctionStage {
-    private static final Duration RUSH = Duration.ofMinutes(2);
-    private static final Duration ANSWERS_LAST = Duration.ofSeconds(1);
-    private static final Duration ANSWERS_LAST_IN_RUSH = Duration.ofMinutes(1);
-
     private final Reader reader;
     private final AtomicReference<AuctionInfo> heard;
 
@@ -49,14 +43,5 @@ final class AuctionStage {
 
     AuctionInfo hear(AuctionInfo news) {
         return heard.accumulateAndGet(news, (old, now) -> old.hasEnded() || now.stage() == Stage.OPEN ? old : now);
-    }
-
-    /**
-     * How long the cluster's word on the account is used again. A bid is one request, and the questions around it go to
-     * most validators, so in the rush they must not come with every bid. See journal/trader-speed.md.
-     */
-    Duration answersLast() {
-        long untilCloseNs = lastHeard().closeNs() - Times.nowNs();
-        return untilCloseNs > 0 && untilCloseNs < RUSH.toNanos() ? ANSWERS_LAST_IN_RUSH : ANSWERS_LAST;
     }
 }

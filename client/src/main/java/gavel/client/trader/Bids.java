@@ -83,7 +83,7 @@ public final class Bids {
         this.store = store;
         this.accesses = new Accesses(trader, stage);
         this.courier = new Courier(store, bidding, accesses);
-        this.lookups = new Lookups(trader, stage, auction.id(), shard, store, bidding, new SharedAnswer<>());
+        this.lookups = new Lookups(trader, stage, auction.id(), shard, store, bidding, new NextAnswer<>());
         this.dispatch = new Dispatch(accesses, lookups, store, new Sealing(bidding.sealer(), auction.id(), shard));
         this.placements = new Placements(trader, store);
         this.changes = new Changes(trader, store, dispatch, courier);
@@ -94,7 +94,7 @@ public final class Bids {
      * optional, and any trouble shows when that instruction is given.
      */
     public void getReady() {
-        accesses.askAhead();
+        var _ = accesses.ask();
         var _ = CompletableFuture.runAsync(
                 () -> store.locked(() -> store.families().heldCents()), Thread::startVirtualThread);
     }

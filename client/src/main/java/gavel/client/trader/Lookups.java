@@ -16,7 +16,6 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -30,7 +29,7 @@ record Lookups(
         int shard,
         BidStore store,
         Bidding bidding,
-        SharedAnswer<Boolean> compared) {
+        NextAnswer<Boolean> compared) {
     private static final int ASKED_TOGETHER = 4096;
 
     /** How long a folder that has been compared with the cluster once waits for a later comparison. */
@@ -50,25 +49,23 @@ record Lookups(
         }
     }
 
-    /** Starts {@link #unknownEntries(SigningKey)} with the auction's key, unless a recent one will do. */
+    /** Starts {@link #unknownEntries(SigningKey)} with the auction's key. An earlier one would miss what a second copy has sent since. */
     CompletableFuture<Boolean> comparison(SigningKey key) {
-        return compared.get(stage.answersLast(), () -> unknownEntries(key));
+        return compared.get(() -> unknownEntries(key));
     }
 
     /**
      * Finds the account's entries that another copy of the folder sealed, and returns whether there were new ones. The
-     * first time, it needs a quorum. Later it goes on without one, so that a running desk can still take instructions
-     * while the quorum is lost: only a second folder in use at the same time could have added entries since.
+     * first time, it needs a quorum. Later it makes do with those that answer, so that a running desk can still take
+     * instructions while the quorum is lost.
      */
     private boolean unknownEntries(SigningKey key) {
         boolean again = store.locked(() -> store.wasCompared(key.verifyingKey()));
-        CompletableFuture<Entries> asked =
-                reader().unknownEntries(auction, trader.name(), key, slots(select(_ -> true)));
+        List<Digest> known = slots(select(_ -> true));
         Entries entries = Futures.await(
                 again
-                        ? asked.orTimeout(RECHECK_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                                .exceptionally(_ -> Entries.NONE)
-                        : asked);
+                        ? reader().unknownEntriesWithin(RECHECK_PATIENCE, auction, trader.name(), key, known)
+                        : reader().unknownEntries(auction, trader.name(), key, known));
         List<BidStore.Found> found = entries.count() == 0 ? List.of() : withLots(entries);
         List<Sealed> added = store.locked(() -> store.compared(key.verifyingKey(), found));
         receipts(added, Progress.NONE);

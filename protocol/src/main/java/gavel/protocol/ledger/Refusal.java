@@ -24,7 +24,8 @@ public enum Refusal {
     HANDED_OVER("this cluster has handed over to the next epoch"),
     NOT_INHERITED("this cluster has not yet taken over the previous epoch's accounts"),
     BAD_INHERITANCE("this is not the next page of a certified final state that names this cluster"),
-    OTHER_RESERVES("the auction is listed already with other reserves, which stand; postpone it to another close");
+    OTHER_RESERVES(
+            "the auction is listed already, with other reserves or from another folder. Those reserves stand; to change them, postpone it to another close");
 
     private final String explanation;
 
