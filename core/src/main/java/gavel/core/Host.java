@@ -45,6 +45,12 @@ public interface Host {
     /** Starts no background job for this long. It is a hint for speed, which a host may ignore. */
     default void holdBackground(Duration time) {}
 
+    /**
+     * Says that nothing is lost if peers' messages and clients' requests wait until so many have come, for at most that
+     * long. Timers, jobs and the store do not wait. It replaces the last such hint, and a host may ignore it.
+     */
+    default void doze(int arrivals, Duration longest) {}
+
     /** How many jobs can run at once. */
     int workers();
 

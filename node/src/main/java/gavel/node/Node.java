@@ -78,14 +78,14 @@ public final class Node implements AutoCloseable {
             closers.push(store::close);
             Workers workers = new Workers(Runtime.getRuntime().availableProcessors());
             closers.push(workers::close);
-            Network<Message> network = new Network<>(Message.class, site, core, this::deliver, this::renewed);
+            Network<Message> network = new Network<>(Message.class, site, core::arrive, this::deliver, this::renewed);
             closers.push(network::close);
             this.server = new HttpsServer(site);
             closers.push(server::close);
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
-            this.api = new Api(validator, core);
+            this.api = new Api(validator, core::arrive);
             closers.push(api::close);
             core.execute(validator::start);
             this.monitor = new Monitor(validator, core, network, site.log(Monitor.class));

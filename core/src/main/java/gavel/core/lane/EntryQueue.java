@@ -65,9 +65,9 @@ final class EntryQueue {
         }
     }
 
-    /** A job has a fixed cost of many entries, so between ticks the first starts an eighth full, and others full. */
+    /** A job has a fixed cost of many entries, so between ticks the first starts a tenth full, and others full. */
     void checkBetweenTicks() {
-        while (unchecked.size() >= Math.ceilDiv(host.threshold(Threshold.CHECK_JOB), jobs == 0 ? 8 : 1)
+        while (unchecked.size() >= Math.ceilDiv(host.threshold(Threshold.CHECK_JOB), jobs == 0 ? 10 : 1)
                 && jobs < Math.max(1, host.workers() - 1)
                 && isShortOf(1)) {
             check(false);

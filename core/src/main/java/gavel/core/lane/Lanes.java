@@ -198,6 +198,7 @@ public final class Lanes {
     /** Bidding is over here, by the seal, the cut or a cancellation. More than one of them may say so. */
     public void end(Reason reason) {
         ended = true;
+        self.host().doze(0, Duration.ZERO);
         replica.keepCertificates();
         receipts.end(reason == Reason.CANCELLED);
         if (owner != null) {
@@ -320,12 +321,8 @@ public final class Lanes {
     private final class Steps implements Ticker.Steps {
         private Voter.Decision decision = Voter.Decision.NOTHING;
 
-        /** A check that ends after the tick's sync costs its entries a whole tick, so it starts as early as it can. */
         @Override
         public void prepare() {
-            if (owner != null) {
-                owner.admission().queue().checkForTick();
-            }
             inbox.drain();
         }
 

@@ -57,6 +57,9 @@ final class TickInbox {
             int sender = arrival.sender();
             LaneMessage.Tick tick = arrival.tick();
             for (Votes list : tick.votes()) {
+                if (!replica.votes().wants(list)) {
+                    continue;
+                }
                 BooleanSupplier verdict = list.validator() == sender
                         ? list.check(replica.auction(), self.shard(), checks)
                         : Checks.FAILED;

@@ -100,7 +100,7 @@ final class Ticker {
             }
         }
         if (state == State.GATHERING
-                && (hasHeardAll()
+                && (unheard() == 0
                         || isDue(
                                 beganNs + ms(Threshold.TICK_GATHERING_MS),
                                 self.host().monotonicNs()))) {
@@ -108,6 +108,15 @@ final class Ticker {
             state = State.SYNCING;
             steps.tick(Math.max(nextNumber(), ownNumber()));
         }
+        // Acks come with ticks, and so does all else that is urgent. Nothing can go on until enough have come.
+        long leftNs = spokeNs + spacingNs() + ms(Threshold.TICK_PATIENCE_MS) - nowNs;
+        int arrivals =
+                switch (state) {
+                    case IDLE -> shortOfQuorum();
+                    case GATHERING -> unheard();
+                    case SYNCING -> numbers.length;
+                };
+        self.host().doze(arrivals, Duration.ofNanos(leftNs));
     }
 
     private long ownNumber() {
@@ -123,13 +132,22 @@ final class Ticker {
                 sorted[sorted.length - self.cluster().overlap()]);
     }
 
-    private boolean hasHeardAll() {
-        for (int validator = 1; validator <= numbers.length; validator++) {
-            if (numbers[validator - 1] < ownNumber() && self.liveness().voting(validator)) {
-                return false;
-            }
+    /** How many more validators must reach this process's number before it can go past it. */
+    private int shortOfQuorum() {
+        int reached = 0;
+        for (long number : numbers) {
+            reached += number >= ownNumber() ? 1 : 0;
         }
-        return true;
+        return self.cluster().quorum() - reached;
+    }
+
+    /** How many of the voting validators have not reached it. */
+    private int unheard() {
+        int unheard = 0;
+        for (int validator = 1; validator <= numbers.length; validator++) {
+            unheard += numbers[validator - 1] < ownNumber() && self.liveness().voting(validator) ? 1 : 0;
+        }
+        return unheard;
     }
 
     private long spacingNs() {

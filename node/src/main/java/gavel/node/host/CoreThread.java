@@ -6,6 +6,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -23,12 +24,16 @@ public final class CoreThread implements Executor, AutoCloseable {
     private final Queue<Runnable> firstEvents = new ConcurrentLinkedQueue<>();
     private final Queue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs).thenComparingLong(Timer::sequence));
+    /** How many more arrivals will wake the thread. It is 0 or less while the thread is awake. */
+    private final AtomicInteger arrivalsToWake = new AtomicInteger();
+
     private final Thread thread = Thread.ofPlatform().name("core").daemon().unstarted(this::run);
     private final long originNs = System.nanoTime();
     private final Consumer<Throwable> onFailure;
     private Runnable flush = () -> {};
     private long timersMade;
-    private volatile boolean parked;
+    private int dozeArrivals;
+    private long dozeEndNs;
     private volatile boolean stopped;
 
     /** Whatever an event throws goes to {@code onFailure}, and no event runs after it. */
@@ -52,6 +57,25 @@ public final class CoreThread implements Executor, AutoCloseable {
         add(firstEvents, event);
     }
 
+    /** Runs an event that a peer or a client has caused. It may wait for others: see {@link #doze}. */
+    public void arrive(Runnable event) {
+        if (!stopped) {
+            events.add(event);
+            if (arrivalsToWake.get() > 0 && arrivalsToWake.decrementAndGet() == 0) {
+                LockSupport.unpark(thread);
+            }
+        }
+    }
+
+    /**
+     * Lets the thread sleep until so many events have {@linkplain #arrive arrived}, for at most that long. Waking it costs
+     * more than most events do, and each waking begins with cold caches. Call it from an event.
+     */
+    public void doze(int arrivals, Duration longest) {
+        dozeArrivals = arrivals;
+        dozeEndNs = nowNs() + longest.toNanos();
+    }
+
     public void after(Duration delay, Runnable action) {
         if (!delay.isPositive()) {
             execute(action);
@@ -72,7 +96,7 @@ public final class CoreThread implements Executor, AutoCloseable {
     private void add(Queue<Runnable> queue, Runnable event) {
         if (!stopped) {
             queue.add(event);
-            if (parked) {
+            if (arrivalsToWake.getAndSet(0) > 0) {
                 LockSupport.unpark(thread);
             }
         }
@@ -105,12 +129,14 @@ public final class CoreThread implements Executor, AutoCloseable {
     }
 
     private void park() {
-        parked = true;
+        long nowNs = nowNs();
+        long wakeNs = timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNs();
+        boolean dozes = dozeArrivals > 1 && nowNs < dozeEndNs;
+        arrivalsToWake.set(dozes ? dozeArrivals : 1);
         if (events.isEmpty() && firstEvents.isEmpty() && !stopped) {
-            LockSupport.parkNanos(
-                    timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNs() - nowNs());
+            LockSupport.parkNanos((dozes ? Math.min(wakeNs, dozeEndNs) : wakeNs) - nowNs);
         }
-        parked = false;
+        arrivalsToWake.set(0);
     }
 
     private long nowNs() {

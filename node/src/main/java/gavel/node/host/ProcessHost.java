@@ -75,6 +75,11 @@ public record ProcessHost(CoreThread core, Workers pool, Network<Message> networ
     }
 
     @Override
+    public void doze(int arrivals, Duration longest) {
+        core.doze(arrivals, longest);
+    }
+
+    @Override
     public int workers() {
         return pool.count();
     }

@@ -42,6 +42,34 @@ class CoreThreadTest {
     }
 
     @Test
+    void aDozingThreadWakesForTheLastArrivalOrForItsOwnWork() throws InterruptedException {
+        try (CoreThread core = new CoreThread(failure -> events.add(failure.toString()))) {
+            core.execute(() -> core.doze(3, Duration.ofHours(1)));
+            core.start(() -> {});
+            core.execute(() -> events.add("a job"));
+            await("the job's end runs", () -> events.size() == 1);
+            // The thread counts from its last sleep, so those that it met awake do not count.
+            await("arrivals run", () -> {
+                core.arrive(() -> events.add("arrival"));
+                return events.size() > 1;
+            });
+        }
+        assertThat(events).startsWith("a job", "arrival");
+    }
+
+    @Test
+    void aDozeEndsWhenItsTimeIsUp() throws InterruptedException {
+        try (CoreThread core = new CoreThread(failure -> events.add(failure.toString()))) {
+            core.execute(() -> core.doze(1000, Duration.ofMillis(50)));
+            core.start(() -> {});
+            Thread.sleep(10);
+            core.arrive(() -> events.add("alone"));
+            await("it runs", () -> !events.isEmpty());
+        }
+        assertThat(events).containsExactly("alone");
+    }
+
+    @Test
     void nothingRunsAfterAFailure() throws InterruptedException {
         try (CoreThread core = new CoreThread(failure -> events.add(failure.getMessage()))) {
             core.execute(() -> {

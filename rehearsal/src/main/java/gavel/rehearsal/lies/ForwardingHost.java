@@ -47,6 +47,11 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
+    public void doze(int arrivals, Duration longest) {
+        host.doze(arrivals, longest);
+    }
+
+    @Override
     public int workers() {
         return host.workers();
     }
