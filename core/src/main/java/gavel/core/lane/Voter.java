@@ -4,6 +4,7 @@ import gavel.core.Mark;
 import gavel.core.Self;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Acks;
+import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.Claim;
@@ -38,8 +39,8 @@ import java.util.stream.Gatherers;
  *   <li>A <i>vote</i> says that a batch and all below it are stored here. There is one for each place in a lane, and
  *       only once every record in the header is backed by a certificate.
  *   <li>An <i>ack</i> says that this process's report will hold the batch, at a stamp that its later votes come after.
- *       The stamp is the header's aim, if a certificate has met that and the clock has passed it. Otherwise it is the
- *       owner's record, which follows a tick later, so a missed aim costs only that tick.
+ *       The stamp is the first of the header's aims that a certificate meets, once the clock has passed it. Voters whose
+ *       certificates meet different aims agree a tick later, by the owner's record.
  * </ul>
  *
  * <p>From the seal until the cut there are neither. After the cut a batch's final stamp is acked, which needs no disk.
@@ -55,8 +56,8 @@ final class Voter {
         /** The records in the headers that it has voted for above the tip. */
         final Stamps<Stamp> records = new Stamps<>();
 
-        /** The batches whose aims it has acked, and whose records have yet to come. */
-        final List<Integer> aimAcks = new ArrayList<>();
+        /** The aims that it has acked, of batches whose records have yet to come. */
+        final List<Stamp> aimAcks = new ArrayList<>();
 
         int voted;
         int aimsAcked;
@@ -127,7 +128,7 @@ final class Voter {
             ackNew(lane, wallNs, floorNs);
         }
         serveAsked((lane, batch) -> {
-            ackAim(lane, batch, wallNs, floorNs);
+            ackAim(lane, batch, aim(lane, batch), wallNs, floorNs);
             ackRecord(lane, batch, floorNs);
         });
         // Past every stamp that was acked here, so that a skewed clock cannot put a later bid first.
@@ -203,42 +204,48 @@ final class Voter {
         int lowest = lane.height() - Lane.WINDOW;
         int recorded = Math.max(known.records.height(), lane.recorded().height());
         for (known.recordsAcked = Math.max(known.recordsAcked, lowest); known.recordsAcked < recorded; ) {
-            lane.certified(++known.recordsAcked).ifPresent(batch -> {
-                // A record that meets the aim shows every voter a certificate that does, so they can all ack the aim.
-                Optional<Stamp> metAim = record(lane, batch)
-                        .filter(it -> it.stampNs() <= batch.header().aimNs());
-                if (metAim.isPresent()
-                        && (known.aimAcks.contains(batch.number()) || ackAim(lane, batch, wallNs, floorNs))) {
-                    // The tally files the batch at its record, so the cut should keep that even if the header misses
-                    // it.
-                    claim(
-                            lane,
-                            batch,
-                            new Claim(lane.id(), batch.number(), metAim.get().stampNs()));
-                } else {
-                    ackRecord(lane, batch, floorNs);
-                }
-            });
+            lane.certified(++known.recordsAcked).ifPresent(batch -> followRecord(lane, batch, wallNs, floorNs));
         }
-        known.aimAcks.removeIf(number -> number <= known.recordsAcked);
+        known.aimAcks.removeIf(aim -> aim.number() <= known.recordsAcked);
         known.aimsAcked = Math.max(known.aimsAcked, Math.max(recorded, lowest));
         while (known.aimsAcked < lane.height()) {
             Optional<Held> batch = lane.certified(known.aimsAcked + 1);
-            long aimNs = batch.map(it -> it.header().aimNs()).orElse(BatchHeader.NO_AIM);
+            long aimNs = batch.map(it -> aim(lane, it)).orElse(BatchHeader.NO_AIM);
             if (aimNs >= wallNs && aimNs < wallNs + LONGEST_WAIT_FOR_AIM_NS) {
                 wakeAfter.accept(Duration.ofNanos(aimNs - wallNs + 1));
                 break;
             }
-            if (batch.isPresent() && ackAim(lane, batch.get(), wallNs, floorNs)) {
-                known.aimAcks.add(batch.get().number());
+            if (batch.isPresent() && ackAim(lane, batch.get(), aimNs, wallNs, floorNs)) {
+                known.aimAcks.add(new Stamp(batch.get().number(), aimNs));
             }
             known.aimsAcked++;
         }
     }
 
+    /** A record shows every voter one certificate, so they can all ack the same aim, or else the record itself. */
+    private void followRecord(Lane lane, Held batch, long wallNs, long floorNs) {
+        record(lane, batch).ifPresent(record -> {
+            Stamp aim = new Stamp(batch.number(), batch.header().aimFor(record.stampNs()));
+            if (of(lane).aimAcks.contains(aim) || ackAim(lane, batch, aim.stampNs(), wallNs, floorNs)) {
+                // The tally files the batch at its record, so the cut should keep that even if the header misses it.
+                claim(lane, batch, new Claim(lane.id(), batch.number(), record.stampNs()));
+            } else {
+                ackRecord(lane, batch, floorNs);
+            }
+        });
+    }
+
+    /** The first aim that the batch's record meets or, until there is one, its earliest certificate here. */
+    private long aim(Lane lane, Held batch) {
+        return record(lane, batch)
+                .map(Stamp::stampNs)
+                .or(() -> lane.certificates().of(batch.number()).map(BatchCertificate::stampNs))
+                .map(batch.header()::aimFor)
+                .orElse(BatchHeader.NO_AIM);
+    }
+
     /** No clock is ever moved to an aim, since a liar chooses it. */
-    private boolean ackAim(Lane lane, Held batch, long wallNs, long floorNs) {
-        long aimNs = batch.header().aimNs();
+    private boolean ackAim(Lane lane, Held batch, long aimNs, long wallNs, long floorNs) {
         if (aimNs != BatchHeader.NO_AIM
                 && aimNs < wallNs
                 && aimNs <= floorNs + Limits.AIM_PAST_FLOOR_NS

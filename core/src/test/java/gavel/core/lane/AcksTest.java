@@ -106,19 +106,19 @@ class AcksTest {
     }
 
     @Test
-    void acksTheRecordTooIfTheOwnersCertificateMissedTheAim() {
+    void acksALaterAimTooIfTheOwnersCertificateMissedTheFirst() {
         Batch aimed = firstAimedAt(30, bid);
         bench.propose(aimed);
         assertThat(bench.certify(aimed, 20)).containsExactly("ack 2.1#1 at 30");
         bench.certify(first(new LaneId(3, 1), bid), 45);
-        assertThat(bench.propose(recording(aimed, 40))).containsExactly("vote 2.1#2", "ack 2.1#1 at 40");
+        assertThat(bench.propose(recording(aimed, 40))).containsExactly("vote 2.1#2", "ack 2.1#1 at 46");
     }
 
     @Test
-    void anAimEarlierThanEveryCertificateIsNotAcked() {
+    void anAimEarlierThanEveryCertificateIsPassedOverForTheNext() {
         Batch aimed = firstAimedAt(10, bid);
         bench.propose(aimed);
-        assertThat(bench.certify(aimed, 20)).isEmpty();
+        assertThat(bench.certify(aimed, 20)).containsExactly("ack 2.1#1 at 26");
     }
 
     @Test

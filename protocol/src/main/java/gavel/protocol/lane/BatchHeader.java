@@ -28,6 +28,9 @@ public record BatchHeader(
     public static final int MAX_RECORDS = 16;
     public static final long NO_AIM = 0;
 
+    /** About one tick, which is how much later a batch is certified if it just misses one. */
+    private static final long BETWEEN_AIMS_NS = 16_000_000;
+
     public BatchHeader {
         requirePlace(number, first, count);
         records = List.copyOf(records);
@@ -39,6 +42,13 @@ public record BatchHeader(
                 throw new IllegalArgumentException("batch " + number + " cannot record batch " + record.number());
             }
         }
+    }
+
+    /** The first aim that this stamp meets, or {@link #NO_AIM}. Later aims follow the header's at equal steps. */
+    public long aimFor(long stampNs) {
+        return aimNs <= NO_AIM
+                ? NO_AIM
+                : aimNs + Math.ceilDiv(Math.max(stampNs, aimNs) - aimNs, BETWEEN_AIMS_NS) * BETWEEN_AIMS_NS;
     }
 
     /** How many entries the lane has up to the end of this batch. */
