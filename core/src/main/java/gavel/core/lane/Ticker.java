@@ -110,12 +110,11 @@ final class Ticker {
         }
         // Acks come with ticks, and so does all else that is urgent. Nothing can go on until enough have come.
         long leftNs = spokeNs + spacingNs() + ms(Threshold.TICK_PATIENCE_MS) - nowNs;
-        int arrivals =
-                switch (state) {
-                    case IDLE -> shortOfQuorum();
-                    case GATHERING -> unheard();
-                    case SYNCING -> numbers.length;
-                };
+        int arrivals = switch (state) {
+            case IDLE -> shortOfQuorum();
+            case GATHERING -> unheard();
+            case SYNCING -> numbers.length;
+        };
         self.host().doze(arrivals, Duration.ofNanos(leftNs));
     }
 

@@ -95,6 +95,7 @@ public final class Database implements AutoCloseable {
         try {
             if (memory == null) {
                 DurableFiles.createFolder(folder);
+                options.setUseDirectIoForFlushAndCompaction(DirectWrites.workIn(folder));
             } else {
                 options.setEnv(memory);
             }

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -37,7 +36,7 @@ final class WriteLog implements Closeable {
     /** Six seconds of the rush, which is how far the tables may fall behind before a write waits for them. */
     static final long STANDARD_BYTES = 128 << 20;
 
-    private static final int BLOCK_BYTES = 4 << 10;
+    private static final int BLOCK_BYTES = DirectWrites.BLOCK_BYTES;
     private static final int HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
     /** The file grows by this much at a time, so that few syncs pay for growth and none waits long for it. */
@@ -76,7 +75,9 @@ final class WriteLog implements Closeable {
             this.synced = file.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
         }
         this.ring = FileChannel.open(folder.resolve(FILE), CREATE, READ, WRITE);
-        this.writing = openForWriting(folder.resolve(FILE));
+        this.writing = DirectWrites.workIn(folder)
+                ? FileChannel.open(folder.resolve(FILE), WRITE, DirectWrites.option())
+                : ring;
         this.fileBytes = ring.size();
         DurableFiles.sync(folder);
     }
@@ -150,32 +151,6 @@ final class WriteLog implements Closeable {
     public void close() throws IOException {
         try (ring) {
             writing.close();
-        }
-    }
-
-    /**
-     * Writes go past the page cache, so that a sync has only its own record to wait for and not the unsynced ones before
-     * it. File systems with larger blocks, and some in memory, cannot do that.
-     */
-    private static FileChannel openForWriting(Path file) throws IOException {
-        try {
-            if (BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
-                return FileChannel.open(file, WRITE, direct());
-            }
-        } catch (IOException | UnsupportedOperationException _) {
-            // Any other cause comes up again below.
-        }
-        return FileChannel.open(file, WRITE);
-    }
-
-    /** The JDK exports this option, but javac gives a warning that cannot be turned off for any use of its class. */
-    private static OpenOption direct() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException e) {
-            throw new UnsupportedOperationException(e);
         }
     }
 
