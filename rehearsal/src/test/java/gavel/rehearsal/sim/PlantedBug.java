@@ -130,6 +130,20 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "Math.min(java.util.Arrays.stream(timesNs).max().orElse(0), Long.MAX_VALUE / 2)"),
             bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME, 4, 19)
                     .in("core.lane.Voter", "Math.max(floorNs, replica.ackedNs())", "0"),
+            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 23, 19)
+                    .on("clocks set back")
+                    .in(
+                            "core.lane.Inheritance",
+                            "memories.values().forEach(memory -> replica.absorb(memory.certificates()));",
+                            "long ownNs = replica.votes().floorNs(); memories.values().forEach(memory -> replica.absorb(memory.certificates()));")
+                    .in(
+                            "core.lane.Inheritance",
+                            "replica.acked(Math.min(memory.ackedNs(), latestAimNs))",
+                            "replica.votes().setFloor(ownNs)")
+                    .in(
+                            "core.lane.VoteCollector",
+                            "boolean hasNews() {",
+                            "void setFloor(long timeNs) { latest.clear(); floorNs = timeNs; } boolean hasNews() {"),
             bug("a record that nobody checks", REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote", 117, 161)
                     .on("fork")
                     .in(

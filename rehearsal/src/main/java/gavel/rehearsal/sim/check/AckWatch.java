@@ -53,6 +53,19 @@ final class AckWatch {
     /** A batch that was made after some receipt with this stamp could be had, and who has voted no later. */
     private record Later(long afterNs, BitSet earlyVoters) {}
 
+    /** The latest stamp of some receipts, as it was at each moment. */
+    private static final class LatestStamp {
+        private final NavigableMap<Long, Long> stampNsFrom = new TreeMap<>(Map.of(Long.MIN_VALUE, Long.MIN_VALUE));
+
+        void raise(long nowNs, long stampNs) {
+            stampNsFrom.put(nowNs, Math.max(stampNsFrom.lastEntry().getValue(), stampNs));
+        }
+
+        long before(long timeNs) {
+            return stampNsFrom.lowerEntry(timeNs).getValue();
+        }
+    }
+
     private final Cluster cluster;
     private final Sale sale;
     private final int shard;
@@ -70,7 +83,8 @@ final class AckWatch {
     private final Map<Digest, BitSet> attesters = new HashMap<>();
     private final List<Reach> attested = new ArrayList<>();
     private final Map<BatchId, Later> later = new HashMap<>();
-    private final NavigableMap<Long, Long> latestReceiptNsAt = new TreeMap<>(Map.of(Long.MIN_VALUE, Long.MIN_VALUE));
+    private final LatestStamp receipted = new LatestStamp();
+    private final Map<Integer, LatestStamp> receiptedBySigner = new HashMap<>();
     private @Nullable Reach logged;
 
     AckWatch(Cluster cluster, Sale sale, int shard, Set<Integer> liars, LaneWatch lanes, Agenda agenda) {
@@ -104,8 +118,9 @@ final class AckWatch {
 
     private void onTick(Machine from, LaneMessage.Tick tick) {
         // The owner's own vote leaves with the batch, so the batch dates from when that was decided.
-        long afterNs = latestReceiptNsAt.lowerEntry(from.decidedAtNs()).getValue();
+        long afterNs = receipted.before(from.decidedAtNs());
         tick.batch().ifPresent(batch -> later.put(batch.id(), new Later(afterNs, new BitSet())));
+        tick.votes().forEach(votes -> requireClockKept(from, votes));
         if (!hasLiars) {
             tick.votes().forEach(this::requireAfterReceipts);
         }
@@ -138,13 +153,30 @@ final class AckWatch {
             lanes.requireTrueTime(from, claim.stampNs());
         }
         Set<Signer> votes = acks.computeIfAbsent(claim, _ -> new LinkedHashSet<>());
-        if (!owed.contains(claim)
-                && votes.add(new Signer(vote.validator(), vote.boots()))
-                && Voice.choose(votes, honestNeeded).isPresent()) {
-            latestReceiptNsAt.put(
-                    agenda.nowNs(), Math.max(latestReceiptNsAt.lastEntry().getValue(), claim.stampNs()));
-            owe(claim);
+        if (!owed.contains(claim) && votes.add(new Signer(vote.validator(), vote.boots()))) {
+            Voice.choose(votes, honestNeeded).ifPresent(signers -> {
+                receipted.raise(agenda.nowNs(), claim.stampNs());
+                signers.forEach(signer -> receiptedBy(signer.validator()).raise(agenda.nowNs(), claim.stampNs()));
+                owe(claim);
+            });
         }
+    }
+
+    private LatestStamp receiptedBy(int validator) {
+        return receiptedBySigner.computeIfAbsent(validator, _ -> new LatestStamp());
+    }
+
+    /**
+     * Ranks follow time because a receipt's signers all vote after its stamp from then on, whatever becomes of their
+     * disks and clocks. So does any process that starts later, since it hears from one of them.
+     */
+    private void requireClockKept(Machine voter, Votes votes) {
+        long stampNs = Math.max(
+                receiptedBy(votes.validator()).before(voter.decidedAtNs()), receipted.before(voter.startedAtNs()));
+        RANKS_FOLLOW_TIME.require(
+                votes.timeNs() > Math.min(stampNs, sale.listing().closeNs() - 2),
+                () -> voter + " voted " + (stampNs - votes.timeNs())
+                        + " ns before a receipt that it signed or inherited");
     }
 
     /** The stamp is the (2q - n)th latest of q times, so n - q + 1 early votes could make it as early. */

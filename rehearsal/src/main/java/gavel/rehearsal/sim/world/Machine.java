@@ -40,6 +40,7 @@ public final class Machine {
     private Disk disk;
     private final NavigableMap<Long, Long> clockAheadNsFrom = new TreeMap<>(Map.of(0L, 0L));
     private boolean diskFull;
+    private long startedAtNs;
     private long leastBacklogNs;
     private @Nullable Boot boot;
 
@@ -71,6 +72,10 @@ public final class Machine {
         return boot == null ? agenda.nowNs() : boot.decidedAtNs();
     }
 
+    public long startedAtNs() {
+        return startedAtNs;
+    }
+
     public long decidedWallNs() {
         return wallNsAt(decidedAtNs());
     }
@@ -97,6 +102,7 @@ public final class Machine {
 
     public void start() {
         if (boot == null) {
+            startedAtNs = agenda.nowNs();
             boot = new Boot(this);
             boot.begin();
         }
