@@ -235,9 +235,9 @@ public final class ControlLog {
 
     private void apply(Block block) {
         proofs.learn(block.commit());
-        replica.apply(block);
+        int bytes = replica.apply(block);
         if (block.height() == proofs.height()) {
-            links.passOn(block);
+            links.passOn(block, bytes);
         }
         moved();
     }

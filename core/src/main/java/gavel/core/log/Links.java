@@ -1,5 +1,6 @@
 package gavel.core.log;
 
+import gavel.core.ShardTree;
 import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.message.LogMessage;
@@ -20,8 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * Who this process keeps in step with, and where each of them stands. They are its own shard, and its own validator's
- * processes between the first shard and the others. Two quorums share an honest validator, so a block reaches every
- * shard whichever processes are down. Statuses pass only while two ends differ, so an idle log is silent.
+ * processes next to it in the {@link ShardTree}. The first shard also keeps in step with every other, so that none
+ * depends on those between. Statuses pass only while two ends differ, so an idle log is silent.
  */
 final class Links {
     /** Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but seldom. */
@@ -30,7 +31,7 @@ final class Links {
     private final Self self;
     private final Replica replica;
     private final Proofs proofs;
-    private final List<Peer> across;
+    private final List<Peer> children;
     private final List<Peer> all;
     private final Map<Peer, Status> known = new HashMap<>();
     private final Set<Peer> unanswered = new HashSet<>();
@@ -42,11 +43,12 @@ final class Links {
         this.self = self;
         this.replica = replica;
         this.proofs = proofs;
-        this.across = IntStream.range(0, self.cluster().shards())
-                .filter(shard -> (shard == 0) != (self.shard() == 0))
-                .mapToObj(shard -> new Peer(self.validator(), shard))
-                .toList();
-        this.all = Stream.concat(across.stream(), self.shardPeers().stream())
+        this.children = ShardTree.children(self);
+        Stream<Peer> withFirst = IntStream.range(0, self.shard() == 0 ? self.cluster().shards() : 1)
+                .mapToObj(shard -> new Peer(self.validator(), shard));
+        this.all = Stream.of(ShardTree.parent(self).stream(), children.stream(), self.shardPeers().stream(), withFirst)
+                .flatMap(peers -> peers)
+                .distinct()
                 .filter(peer -> !peer.equals(self.peer()))
                 .toList();
         this.within = new Timing.Pace(self.host(), Timing.RESEND_NS);
@@ -65,12 +67,19 @@ final class Links {
         self.host().send(all, status(true));
     }
 
-    /** Passes on the latest block: whole to the other shards, and within one of them as news for whoever missed it. */
-    void passOn(Block block) {
+    /**
+     * Passes on the latest block: whole to the shards below, and within any shard but the first as news for whoever missed
+     * it. News of a large block waits until the others should have it too, or they would all fetch it from the quickest.
+     */
+    void passOn(Block block, int bytes) {
+        Duration transfer = Duration.ofNanos(Timing.transferNs(bytes));
+        within.postpone(transfer);
+        acrossPace.postpone(transfer);
+        if (!children.isEmpty()) {
+            self.host().send(children, new LogMessage.Blocks(List.of(block)));
+        }
         if (self.shard() != 0) {
-            self.broadcast(status(false));
-        } else if (!across.isEmpty()) {
-            self.host().send(across, new LogMessage.Blocks(List.of(block)));
+            self.host().after(transfer, () -> self.broadcast(status(false)));
         }
     }
 

@@ -142,7 +142,8 @@ public final class LogArchive {
         BASE.put(store, height);
     }
 
-    void put(Block block) {
+    /** Returns the size of its body. */
+    int put(Block block) {
         if (block.body().order().map(Order::instruction).orElse(null) instanceof Instruction.ListAuction terms
                 && block.commit()
                                 .header()
@@ -152,8 +153,10 @@ public final class LogArchive {
                         instanceof Outcome.Listed(Digest auction)) {
             put(auction, terms.listing());
         }
-        BODIES.put(store, block.body(), block.height());
+        byte[] body = Wire.encode(block.body());
+        store.put(BODIES.key(block.height()), body);
         COMMITS.put(store, block.commit(), block.height());
+        return body.length;
     }
 
     void put(Digest auction, Listing listing) {

@@ -43,11 +43,12 @@ final class Replica {
         return base;
     }
 
-    /** Applies the next block, which has been verified. */
-    void apply(Block block) {
+    /** Applies the next block, which has been verified, and returns its size. */
+    int apply(Block block) {
         chain.apply(block);
-        archive.put(block);
+        int bytes = archive.put(block);
         applied();
+        return bytes;
     }
 
     /** Jumps to a later checkpoint, which has been verified with its pages. */

@@ -40,6 +40,12 @@ final class Timing {
             return due;
         }
 
+        /** Says no for at least this long. */
+        void postpone(Duration time) {
+            long nowNs = host.monotonicNs();
+            dueNs = nowNs + Math.max(dueNs - nowNs, time.toNanos());
+        }
+
         void restart() {
             dueNs = host.monotonicNs() + periodNs;
         }

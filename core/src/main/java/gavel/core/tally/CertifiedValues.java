@@ -1,5 +1,10 @@
 package gavel.core.tally;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import gavel.core.ShardTree;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Self;
@@ -17,11 +22,7 @@ import java.util.Optional;
 
 /**
  * Gets an auction's certified values to the processes that need them. Holders say what they have and others ask, so a
- * tally of megabytes crosses to each process about once.
- *
- * <p>A value crosses shards only inside an organisation, and is then passed on within the first shard. The 14 honest
- * processes of any shard share at least seven organisations with the first shard's, so that always suffices, and no
- * process needs a connection beyond its shard and its organisation.
+ * tally of megabytes crosses to each process about once. Between shards they follow the {@link ShardTree}.
  */
 final class CertifiedValues {
     private static final Duration WAIT = Duration.ofSeconds(1);
@@ -54,13 +55,12 @@ final class CertifiedValues {
             fetcher.dropIf(sought -> !needs(sought));
             // The other shards' tallies queue on one network card. While they keep coming, none is overdue.
             fetcher.extendWaits();
-            TallyMessage holds = new TallyMessage.Holds(auction, List.of(item));
-            if (self.shard() != 0) {
-                self.send(ownFirst(), holds);
-            } else {
-                // For a peer that is still opening, or whose own organisation is late in another shard.
-                self.broadcast(holds);
+            List<Peer> to = new ArrayList<>(across(item));
+            if (item.equals(Item.RESULT) || (item.kind() == Kind.TALLY && item.shard() != self.shard())) {
+                // Results wait for these, and a peer's own validator may be late with them in the other shard.
+                to.addAll(self.shardPeers());
             }
+            self.host().send(to, new TallyMessage.Holds(auction, List.of(item)));
             onHeld.run();
         }
     }
@@ -68,11 +68,9 @@ final class CertifiedValues {
     /** Tells all who may need it what is held here. */
     void advertise() {
         if (!held.isEmpty()) {
-            TallyMessage holds = new TallyMessage.Holds(auction, List.copyOf(held.keySet()));
-            self.broadcast(holds);
-            if (self.shard() != 0) {
-                self.send(ownFirst(), holds);
-            }
+            Set<Peer> to = new LinkedHashSet<>(self.shardPeers());
+            held.keySet().forEach(item -> to.addAll(across(item)));
+            self.host().send(List.copyOf(to), new TallyMessage.Holds(auction, List.copyOf(held.keySet())));
         }
     }
 
@@ -104,17 +102,25 @@ final class CertifiedValues {
         if (holds(item) || item.shard() < 0 || item.shard() >= self.cluster().shards()) {
             return false;
         }
-        if (self.shard() != 0) {
-            return item.shard() == self.shard() && item.kind() != Kind.RESULT;
-        }
         return switch (item.kind()) {
-            case TALLY -> item.shard() != 0 && !holds(Item.RESULT);
+            case TALLY -> !holds(Item.RESULT) && item.shard() != 0 && (item.shard() == self.shard() || isChild(item));
             case RESULT -> item.shard() == 0;
-            case ROWS_STORED -> true;
+            case ROWS_STORED -> ShardTree.isUnder(item.shard(), self.shard());
         };
     }
 
-    private Peer ownFirst() {
-        return new Peer(self.validator(), 0);
+    private boolean isChild(Item item) {
+        return ShardTree.children(self).contains(new Peer(self.validator(), item.shard()));
+    }
+
+    /** The processes of other shards that may need it. */
+    private List<Peer> across(Item item) {
+        return switch (item.kind()) {
+            // Upwards too: a process that has the result stops tallying, so those that lost it must get it back.
+            case RESULT -> Stream.concat(ShardTree.children(self).stream(), ShardTree.parent(self).stream()).toList();
+            case TALLY, ROWS_STORED ->
+                ShardTree.parent(self).filter(_ -> item.kind() != Kind.TALLY || item.shard() == self.shard()).stream()
+                        .toList();
+        };
     }
 }

@@ -1,5 +1,6 @@
 package gavel.core.tally;
 
+import gavel.core.ShardTree;
 import gavel.core.CloseTimes;
 import gavel.core.Host;
 import gavel.core.Peer;
@@ -41,10 +42,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Every process works out its shard's rows and tally.
- *   <li>Each shard but the first certifies its tally. The first needs no certificate for what it worked out itself.
- *   <li>The first shard merges the tallies with the reserves, certifies the result, and publishes it at once.
+ *   <li>Each shard but the first merges that with the tallies of those below it in the {@link ShardTree}, and certifies it.
+ *   <li>The first shard merges in the reserves too, and certifies the result. Every process publishes it as it comes.
  *   <li>Every process stores its rows, and each shard certifies that.
- *   <li>The first shard submits the settlement, and the log takes the result to everyone else.
+ *   <li>The first shard submits the settlement.
  * </ol>
  *
  * <p>Nothing here is stored before step 3: a process that restarts before the settlement does it all again.
@@ -171,22 +172,21 @@ public final class Tallying {
     }
 
     private void sign(Own own) {
-        Tally tally = own.revealed().tally();
-        if (self.shard() != 0) {
-            if (begun.add(Step.SIGNING)) {
-                open(() -> new Proposal(tally.statement(), certificate -> new CertifiedTally(tally, certificate)));
+        List<Tally> tallies = new ArrayList<>(List.of(own.revealed().tally()));
+        for (Peer child : ShardTree.children(self)) {
+            Optional<CertifiedTally> below = certified.get(new Item(Kind.TALLY, child.shard()), CertifiedTally.class);
+            if (below.isEmpty()) {
+                return;
             }
-            return;
+            tallies.add(below.get().tally());
         }
-        List<Tally> tallies = new ArrayList<>(List.of(tally));
-        for (int shard = 1; shard < self.cluster().shards(); shard++) {
-            certified
-                    .get(new Item(Kind.TALLY, shard), CertifiedTally.class)
-                    .ifPresent(other -> tallies.add(other.tally()));
-        }
-        if (tallies.size() == self.cluster().shards() && begun.add(Step.SIGNING)) {
+        if (begun.add(Step.SIGNING)) {
             Listing listing = auction.listing();
             open(() -> {
+                if (self.shard() != 0) {
+                    Tally tally = Tally.merge(tallies);
+                    return new Proposal(tally.statement(), certificate -> new CertifiedTally(tally, certificate));
+                }
                 Result result = Result.merge(listing, own.reserveCents(), tallies);
                 return new Proposal(
                         result.summary().statement(), certificate -> new CertifiedResult(result, certificate));

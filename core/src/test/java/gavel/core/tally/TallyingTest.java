@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TallyingTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
+    @ValueSource(ints = {1, 3, 9})
     void everyProcessServesTheSameVerifiedResultAndItsShardsRows(int shards) {
         Tallies day = new Tallies(shards);
         day.runMs(150);
@@ -142,8 +142,7 @@ class TallyingTest {
                         ? new TallyMessage.Gives(new CertifiedTally(
                                 new Tally(
                                         real.auction(),
-                                        1,
-                                        real.tally().revealed(),
+                                        real.tally().roots(),
                                         real.tally().lots(),
                                         new byte[0]),
                                 real.certificate()))

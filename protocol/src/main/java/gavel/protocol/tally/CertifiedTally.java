@@ -6,7 +6,7 @@ import gavel.protocol.quorum.Checks;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
 
-/** A shard's tally, signed by a quorum of that shard. */
+/** The tally of one shard and those below it, signed by a quorum of that shard. */
 @Tag(1)
 public record CertifiedTally(Tally tally, Certificate certificate) implements Certified {
     @Override

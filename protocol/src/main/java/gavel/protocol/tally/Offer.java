@@ -11,8 +11,4 @@ public record Offer(Digest slot, String account, Money amount, Rank rank) {
     /** The higher amount wins, and of equal amounts the earlier acknowledgment. */
     public static final Comparator<Offer> BEST_FIRST =
             Comparator.comparing(Offer::amount, Comparator.reverseOrder()).thenComparing(Offer::rank);
-
-    static Optional<Offer> better(Optional<Offer> one, Optional<Offer> other) {
-        return other.isEmpty() || (one.isPresent() && BEST_FIRST.compare(one.get(), other.get()) < 0) ? one : other;
-    }
 }

@@ -20,17 +20,19 @@ public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots
      * Picks each lot's winner: the best of the shards' best bids, if it reaches the reserve.
      *
      * @param reserveCents one for each lot, or {@link Amounts#UNOPENABLE}
-     * @param tallies one for each shard, in order
+     * @param tallies which between them have each shard once
      */
     public static Result merge(Listing listing, long[] reserveCents, List<Tally> tallies) {
+        Tally all = Tally.merge(tallies);
         List<LotResult> lots = new ArrayList<>();
         for (int lot = 0; lot < listing.lots().size(); lot++) {
-            lots.add(merge(listing.lots().get(lot).name(), Amounts.money(reserveCents[lot]), tallies, lot));
+            Optional<Money> reserve = Amounts.money(reserveCents[lot]);
+            Optional<Offer> winner =
+                    all.best(lot).filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);
+            lots.add(new LotResult(listing.lots().get(lot).name(), reserve, all.rows(lot), winner));
         }
         return new Result(
-                tallies.getFirst().auction(),
-                tallies.stream().map(Tally::revealed).toList(),
-                List.copyOf(lots));
+                all.auction(), all.roots().stream().map(Tally.Root::revealed).toList(), List.copyOf(lots));
     }
 
     /** The tree whose leaves are the lots. */
@@ -45,23 +47,5 @@ public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots
     /** For a caller that keeps the {@link #tree}. */
     public Summary summary(MerkleTree tree) {
         return new Summary(auction, revealed, tree.root());
-    }
-
-    private static LotResult merge(String name, Optional<Money> reserve, List<Tally> tallies, int lot) {
-        int rows = 0;
-        long bestCents = Amounts.UNOPENABLE;
-        for (Tally tally : tallies) {
-            rows += tally.rows(lot);
-            bestCents = Math.max(bestCents, tally.bestCents(lot));
-        }
-        Optional<Offer> best = Optional.empty();
-        for (Tally tally : tallies) {
-            if (tally.bestCents(lot) == bestCents) {
-                best = Offer.better(best, tally.best(lot));
-            }
-        }
-        Optional<Offer> winner =
-                best.filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);
-        return new LotResult(name, reserve, rows, winner);
     }
 }

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.Comparator;
 import gavel.protocol.bid.Amounts;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -10,21 +11,30 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * All that the result needs from one shard: each lot's number of rows and its best valid bid. It is packed, because the
- * first shard takes one from every shard and most of their bids lose: only those that may win are ever decoded. Read
- * one that came from a peer only once its certificate has been verified. Never change the arrays.
+ * All that the result needs from some shards: each lot's number of rows and its best valid bid. It is packed, because
+ * most bids lose to another shard's and need never be decoded. Read one that came from a peer only once its certificate
+ * has been verified. Never change the arrays.
  *
- * @param revealed the Merkle root of the shard's pages
+ * @param roots one for each of those shards, in order
  * @param lots for each lot in the listing's order: its rows, its best amount, and where in {@code offers} that bid ends
  * @param offers the best bids' encodings, end to end
  */
-public record Tally(Digest auction, int shard, Digest revealed, byte[] lots, byte[] offers) {
+public record Tally(Digest auction, List<Root> roots, byte[] lots, byte[] offers) {
     private static final Domain STATEMENT = new Domain("packed-tally");
     private static final int CENTS_AT = Integer.BYTES;
     private static final int END_AT = CENTS_AT + Long.BYTES;
     private static final int LOT_BYTES = END_AT + Integer.BYTES;
 
+    /** The Merkle root of one shard's pages. */
+    public record Root(int shard, Digest revealed) {}
+
     record Lot(int rows, Optional<Offer> best) {}
+
+    public Tally {
+        if (roots.isEmpty()) {
+            throw new IllegalArgumentException("a tally is of at least one shard");
+        }
+    }
 
     static Tally of(Digest auction, int shard, Digest revealed, List<Lot> lots) {
         ByteBuffer packed = ByteBuffer.allocate(lots.size() * LOT_BYTES);
@@ -35,7 +45,39 @@ public record Tally(Digest auction, int shard, Digest revealed, byte[] lots, byt
                     .putLong(lot.best().map(offer -> offer.amount().cents()).orElse(Amounts.UNOPENABLE))
                     .putInt(offers.size());
         }
-        return new Tally(auction, shard, revealed, packed.array(), offers.toByteArray());
+        return new Tally(auction, List.of(new Root(shard, revealed)), packed.array(), offers.toByteArray());
+    }
+
+    /** The tally of all their shards together. No shard may be in two of them. */
+    public static Tally merge(List<Tally> tallies) {
+        Tally first = tallies.getFirst();
+        ByteBuffer packed = ByteBuffer.allocate(first.lots.length);
+        ByteArrayOutputStream offers = new ByteArrayOutputStream(first.offers.length);
+        for (int lot = 0; packed.hasRemaining(); lot++) {
+            int rows = first.rows(lot);
+            Tally best = first;
+            for (Tally other : tallies.subList(1, tallies.size())) {
+                rows += other.rows(lot);
+                best = other.beats(best, lot) ? other : best;
+            }
+            offers.write(best.offers, best.start(lot), best.end(lot) - best.start(lot));
+            packed.putInt(rows).putLong(best.bestCents(lot)).putInt(offers.size());
+        }
+        List<Root> roots = tallies.stream()
+                .flatMap(tally -> tally.roots.stream())
+                .sorted(Comparator.comparingInt(Root::shard))
+                .toList();
+        return new Tally(first.auction, roots, packed.array(), offers.toByteArray());
+    }
+
+    /** The lowest of its shards, which is the one that signs it. */
+    public int shard() {
+        return roots.getFirst().shard();
+    }
+
+    /** The Merkle root of that shard's pages. */
+    public Digest revealed() {
+        return roots.getFirst().revealed();
     }
 
     public Digest statement() {
@@ -46,16 +88,26 @@ public record Tally(Digest auction, int shard, Digest revealed, byte[] lots, byt
         return ByteBuffer.wrap(lots).getInt(lot * LOT_BYTES);
     }
 
+    Optional<Offer> best(int lot) {
+        return start(lot) == end(lot)
+                ? Optional.empty()
+                : Optional.of(Wire.decode(Offer.class, ByteBuffer.wrap(offers, start(lot), end(lot) - start(lot))));
+    }
+
+    private boolean beats(Tally other, int lot) {
+        if (bestCents(lot) != other.bestCents(lot) || bestCents(lot) == Amounts.UNOPENABLE) {
+            return bestCents(lot) > other.bestCents(lot);
+        }
+        return Offer.BEST_FIRST.compare(best(lot).orElseThrow(), other.best(lot).orElseThrow()) < 0;
+    }
+
     /** {@link Amounts#UNOPENABLE}, which is below every amount, if the lot has no valid bid here. */
-    long bestCents(int lot) {
+    private long bestCents(int lot) {
         return ByteBuffer.wrap(lots).getLong(lot * LOT_BYTES + CENTS_AT);
     }
 
-    Optional<Offer> best(int lot) {
-        int start = lot == 0 ? 0 : end(lot - 1);
-        return start == end(lot)
-                ? Optional.empty()
-                : Optional.of(Wire.decode(Offer.class, ByteBuffer.wrap(offers, start, end(lot) - start)));
+    private int start(int lot) {
+        return lot == 0 ? 0 : end(lot - 1);
     }
 
     private int end(int lot) {
