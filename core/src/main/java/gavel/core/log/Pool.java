@@ -1,5 +1,6 @@
 package gavel.core.log;
 
+import java.util.OptionalInt;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Self;
@@ -28,9 +29,8 @@ import java.util.function.Supplier;
  * it is still waiting a moment later it goes to everyone, so that a leader who ignores it is deposed. A process of
  * another shard goes through its own validator's process in the first, and then through the others in turn.
  *
- * <p>Every process makes its own cut and settlement, and these are large, so past the first hop between shards they are
- * only {@link Offers offered}. The first shard's own cut goes to the leader whole if it is small, which saves the last
- * receipts a round trip whenever another process has it first.
+ * <p>Every process of a shard has its own copy of that shard's cut and hold. So only a few of another shard's go to the
+ * leader at once, and copies that have to wait are only {@link Offers offered}. So is a large one, from the start.
  *
  * <p>It is bounded: the ledger wants few commands of each unsettled auction, and orders have a limit.
  */
@@ -39,6 +39,12 @@ final class Pool {
     private static final long MAX_ORDER_BYTES = 128 << 20;
     private static final int MAX_UNCHECKED_PER_PEER = 64;
     private static final int MAX_BACKOFF_SHIFT = 2;
+
+    /** About so many validators give the leader each other shard's cut and hold. One that is quick is enough. */
+    private static final int FORWARDERS = 5;
+
+    /** How many repeats of a command that its whole shard has go to this validator's own first process. */
+    private static final int REPEATS_AT_HOME = 2;
 
     private record Offered(Peer from, Command command) {}
 
@@ -239,29 +245,47 @@ final class Pool {
     }
 
     private void sendOn(Waiting entry) {
-        Peer next = new Peer(self.shard() == 0 ? leader.get() : self.validator(), 0);
-        if (!next.equals(self.peer())) {
-            LogMessage whole = new LogMessage.Submit(entry.command);
-            boolean smallOwnCut = entry.command instanceof Command.Close close && close.shard() == 0 && !whole.bulk();
-            self.send(next, self.shard() != 0 || smallOwnCut ? whole : news(entry));
+        LogMessage whole = new LogMessage.Submit(entry.command);
+        if (self.shard() != 0) {
+            self.send(new Peer(self.validator(), 0), whole);
+        } else if (leader.get() != self.validator() && forwards(entry.command)) {
+            self.send(leader.get(), whole.bulk() ? news(entry) : whole);
         }
     }
 
+    /** The forwarders are spread over the validators, and change with the leader. */
+    private boolean forwards(Command command) {
+        int shard = commonTo(command).orElse(0);
+        int spacing = Math.ceilDiv(self.cluster().size(), FORWARDERS);
+        return shard == 0 || (self.validator() + shard + leader.get()) % spacing == 0;
+    }
+
+    /** A new link costs the first shard a handshake, so it is not made while the log may merely be slow. */
     private void resend(Waiting entry) {
         if (self.shard() != 0) {
-            int next = (self.validator() + entry.resends - 1) % self.cluster().size() + 1;
-            self.send(new Peer(next, 0), news(entry));
+            int away = Math.max(0, entry.resends - (commonTo(entry.command).isPresent() ? REPEATS_AT_HOME : 0));
+            self.send(new Peer((self.validator() + away - 1) % self.cluster().size() + 1, 0), news(entry));
         } else if (entry.ours) {
             self.broadcast(news(entry));
-        } else {
-            sendOn(entry);
+        } else if (leader.get() != self.validator()) {
+            self.send(leader.get(), news(entry));
         }
     }
 
     private static LogMessage news(Waiting entry) {
-        return entry.command instanceof Command.Close || entry.command instanceof Command.Settle
+        return commonTo(entry.command).isPresent()
                 ? new LogMessage.Offer(entry.command.subject())
                 : new LogMessage.Submit(entry.command);
+    }
+
+    /** The shard in which every process makes this command for itself, if there is one. */
+    private static OptionalInt commonTo(Command command) {
+        return switch (command) {
+            case Command.Close close -> OptionalInt.of(close.shard());
+            case Command.HoldShard hold -> OptionalInt.of(hold.shard());
+            case Command.Settle _ -> OptionalInt.of(0);
+            case Order _, Command.Publish _ -> OptionalInt.empty();
+        };
     }
 
     private boolean lacks(Command command) {
