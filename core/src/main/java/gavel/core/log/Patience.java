@@ -18,7 +18,10 @@ final class Patience {
 
     private static final int MAX_SHIFT = 6;
 
-    private static final long BEFORE_CLOSE_NS = Duration.ofSeconds(1).toNanos();
+    
+    /** Just long enough to replace a silent leader by the close. Probes cost as many packets as ticks, in the rush. */
+    private static final long BEFORE_CLOSE_NS = Duration.ofMillis(300).toNanos();
+
     private static final long AFTER_CLOSE_NS = Duration.ofMillis(500).toNanos();
     private static final Duration HURRIED_TICK = Duration.ofMillis(10);
 

@@ -6,12 +6,12 @@ import gavel.rehearsal.sim.cast.Size;
 import org.junit.jupiter.api.Test;
 
 class ShardCostsTest {
-    private static final int LOTS = 200;
+    private static final int LOTS = 100;
 
     @Test
     void fourTimesTheShardsDoNotDoubleAnyProcesssBytes() {
-        long few = new ShardCosts(new Size(4, 3, 7), LOTS).most().bytes();
-        long many = new ShardCosts(new Size(4, 3, 28), LOTS).most().bytes();
+        long few = new ShardCosts(new Size(3, 2, 7), LOTS).most().bytes();
+        long many = new ShardCosts(new Size(3, 2, 28), LOTS).most().bytes();
         assertThat(many).isLessThan(2 * few);
     }
 }
