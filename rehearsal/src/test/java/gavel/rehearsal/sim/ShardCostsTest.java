@@ -10,8 +10,8 @@ class ShardCostsTest {
 
     @Test
     void fourTimesTheShardsDoNotDoubleAnyProcesssBytes() {
-        long few = new ShardCosts(new Size(3, 2, 7), LOTS).most().bytes();
-        long many = new ShardCosts(new Size(3, 2, 28), LOTS).most().bytes();
+        long few = new ShardCosts(new Size(2, 2, 7), LOTS).most().bytes();
+        long many = new ShardCosts(new Size(2, 2, 28), LOTS).most().bytes();
         assertThat(many).isLessThan(2 * few);
     }
 }
