@@ -17,6 +17,7 @@ import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.load.DayClock;
 import gavel.rehearsal.load.EarlierAuction;
 import gavel.rehearsal.load.GreedyAccounts;
+import gavel.rehearsal.load.ListingWatch;
 import gavel.rehearsal.load.LoadHost;
 import gavel.rehearsal.load.Observer;
 import gavel.rehearsal.load.SealingRate;
@@ -103,9 +104,9 @@ public final class Parts implements AutoCloseable {
             supervisor.start();
             Peer own = plan.cluster().processes(host::equals).getFirst();
             // It asks its own process alone, or a thousand hosts would all be asking the first shard.
-            supervisor.await(
-                    "the listing", () -> observer.closeNsAt(own, AUCTION).isPresent());
-            DayClock clock = new DayClock(observer.closeNsAt(own, AUCTION).orElseThrow());
+            ListingWatch listed = new ListingWatch(observer, own, AUCTION);
+            supervisor.await("the listing", listed::look);
+            DayClock clock = new DayClock(listed.closeNs());
             FaultPlan faults = faults(clock, own.validator());
             Future<?> replayed = supervisor.follow(day, faults, clock);
             clock.sleepUntilMs(0);
@@ -162,9 +163,9 @@ public final class Parts implements AutoCloseable {
             Patience.await("the validators", () -> observer.ready(asked));
             load.connect();
             progress.accept("Ready with %,d bids.".formatted(load.slice().bids().size()));
-            Patience.await(
-                    "the listing", () -> observer.closeNsAt(asked, AUCTION).isPresent());
-            Listing listing = listing(observer.closeNsAt(asked, AUCTION).orElseThrow());
+            ListingWatch listed = new ListingWatch(observer, asked, AUCTION);
+            Patience.await("the listing", listed::look);
+            Listing listing = listing(listed.closeNs());
             DayClock clock = new DayClock(listing.closeNs());
             FaultPlan faults = faults(clock, asked.validator());
             DayRecord record = replay(load, listing, clock, faults, CompletableFuture.completedFuture(null));

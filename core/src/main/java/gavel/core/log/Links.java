@@ -1,8 +1,8 @@
 package gavel.core.log;
 
-import gavel.core.ShardTree;
 import gavel.core.Peer;
 import gavel.core.Self;
+import gavel.core.ShardTree;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Bar;
 import gavel.core.message.LogMessage.Status;
@@ -44,7 +44,8 @@ final class Links {
         this.replica = replica;
         this.proofs = proofs;
         this.children = ShardTree.children(self);
-        Stream<Peer> withFirst = IntStream.range(0, self.shard() == 0 ? self.cluster().shards() : 1)
+        Stream<Peer> withFirst = IntStream.range(
+                        0, self.shard() == 0 ? self.cluster().shards() : 1)
                 .mapToObj(shard -> new Peer(self.validator(), shard));
         this.all = Stream.of(ShardTree.parent(self).stream(), children.stream(), self.shardPeers().stream(), withFirst)
                 .flatMap(peers -> peers)

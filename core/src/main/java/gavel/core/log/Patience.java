@@ -18,7 +18,6 @@ final class Patience {
 
     private static final int MAX_SHIFT = 6;
 
-    
     /** Just long enough to replace a silent leader by the close. Probes cost as many packets as ticks, in the rush. */
     private static final long BEFORE_CLOSE_NS = Duration.ofMillis(300).toNanos();
 

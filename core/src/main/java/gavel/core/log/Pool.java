@@ -1,6 +1,5 @@
 package gavel.core.log;
 
-import java.util.OptionalInt;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Self;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

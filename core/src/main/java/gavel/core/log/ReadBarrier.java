@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * for it: its own validator's or, while that is silent, another's.
  */
 final class ReadBarrier {
-    /** Reads that come this close together share a question. */
-    private static final Duration GATHER = Duration.ofMillis(10);
+    /** A question costs the first shard as many packets as a tick, so steady reads share one in each such time. */
+    private static final long PERIOD_NS = Duration.ofMillis(40).toNanos();
+
+    /** So many questions need not wait for that, after a quiet spell. */
+    private static final int BURST = 8;
 
     /**
      * With no quorum in reach, the read gets the ledger as it is here. It waits first, longer than a client waits before
@@ -159,7 +162,8 @@ final class ReadBarrier {
                 ask();
                 group.question = lastQuestion;
                 group.askedNs = self.host().monotonicNs();
-                nextQuestionNs = group.askedNs + GATHER.toNanos();
+                nextQuestionNs =
+                        group.askedNs + Math.max(nextQuestionNs - group.askedNs, -BURST * PERIOD_NS) + PERIOD_NS;
                 asked.add(group);
             });
         }

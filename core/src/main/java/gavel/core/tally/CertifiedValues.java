@@ -1,13 +1,9 @@
 package gavel.core.tally;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import gavel.core.ShardTree;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Self;
+import gavel.core.ShardTree;
 import gavel.core.fetch.Fetcher;
 import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
@@ -15,10 +11,14 @@ import gavel.core.message.TallyMessage.Kind;
 import gavel.protocol.tally.Certified;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gets an auction's certified values to the processes that need them. Holders say what they have and others ask, so a
@@ -117,7 +117,9 @@ final class CertifiedValues {
     private List<Peer> across(Item item) {
         return switch (item.kind()) {
             // Upwards too: a process that has the result stops tallying, so those that lost it must get it back.
-            case RESULT -> Stream.concat(ShardTree.children(self).stream(), ShardTree.parent(self).stream()).toList();
+            case RESULT ->
+                Stream.concat(ShardTree.children(self).stream(), ShardTree.parent(self).stream())
+                        .toList();
             case TALLY, ROWS_STORED ->
                 ShardTree.parent(self).filter(_ -> item.kind() != Kind.TALLY || item.shard() == self.shard()).stream()
                         .toList();

@@ -45,6 +45,25 @@ class FollowingTest {
     }
 
     @Test
+    void aProcessSendsABlockToSixShardsAtMost() {
+        use(new Market(TestCluster.of(3, 2, 20)));
+        net.traffic.clear();
+        order(market.list("day"));
+        assertThat(net.traffic)
+                .filteredOn(packet -> packet.message() instanceof LogMessage.Blocks
+                        && packet.from().equals(new Peer(1, 0)))
+                .hasSize(6);
+    }
+
+    @Test
+    void aShardFollowsThoughTheOneAboveItIsDown() {
+        use(new Market(TestCluster.of(3, 2, 8)));
+        IntStream.rangeClosed(1, 3).forEach(validator -> net.kill(validator, 1));
+        net.log(1).submit(market.order(market.list("day")));
+        assertThat(net.msUntilHeight(1)).isLessThan(1200);
+    }
+
+    @Test
     void betweenShardsAProcessTalksOnlyToItsOwnValidator() {
         use(new Market(TestCluster.of(5, 4, 3)));
         order(market.list("day"));

@@ -70,6 +70,19 @@ class ReadBarrierTest {
     }
 
     @Test
+    void readsThatNeverStopCostFewQuestionsAndWaitLittle() {
+        net.traffic.clear();
+        for (int ms = 0; ms < 1000; ms++) {
+            read(3, 0);
+            net.runMs(1);
+        }
+        assertThat(net.msUntil(() -> seen.size() == 1000)).isLessThan(50);
+        assertThat(net.traffic)
+                .filteredOn(packet -> packet.message() instanceof LogMessage.AskHeight)
+                .hasSizeLessThan(7 * 40);
+    }
+
+    @Test
     void anotherShardDoesWithoutItsOwnValidatorsFirstProcess() {
         net.kill(7, 0);
         net.log(1).submit(market.order(market.list("day")));

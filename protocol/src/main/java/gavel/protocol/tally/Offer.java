@@ -4,7 +4,6 @@ import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Digest;
 import java.util.Comparator;
-import java.util.Optional;
 
 /** A valid bid: well signed, funded, not withdrawn, and opened to an amount within its deposit. */
 public record Offer(Digest slot, String account, Money amount, Rank rank) {

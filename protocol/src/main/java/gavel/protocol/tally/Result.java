@@ -27,8 +27,8 @@ public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots
         List<LotResult> lots = new ArrayList<>();
         for (int lot = 0; lot < listing.lots().size(); lot++) {
             Optional<Money> reserve = Amounts.money(reserveCents[lot]);
-            Optional<Offer> winner =
-                    all.best(lot).filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);
+            Optional<Offer> winner = all.best(lot)
+                    .filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);
             lots.add(new LotResult(listing.lots().get(lot).name(), reserve, all.rows(lot), winner));
         }
         return new Result(

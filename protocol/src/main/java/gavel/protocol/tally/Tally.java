@@ -1,12 +1,12 @@
 package gavel.protocol.tally;
 
-import java.util.Comparator;
 import gavel.protocol.bid.Amounts;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Wire;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 

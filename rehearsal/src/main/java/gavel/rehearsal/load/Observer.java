@@ -31,7 +31,10 @@ import java.util.stream.IntStream;
 public final class Observer implements AutoCloseable {
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(5);
     private static final Duration ORDER_WITHIN = Duration.ofMinutes(2);
-    private static final Duration WARM_WITHIN = Duration.ofSeconds(90);
+
+    /** Longer than a warm-up lasts on one core. */
+    private static final Duration WARM_WITHIN = Duration.ofMinutes(4);
+
     private static final Duration WARM_POLL = Duration.ofMillis(500);
     private static final int ACCOUNTS_PER_ORDER = 10_000;
 
@@ -114,7 +117,7 @@ public final class Observer implements AutoCloseable {
     }
 
     /** The auction's close by one process's word, once that process has its listing. */
-    public Optional<Long> closeNsAt(Peer peer, String auction) {
+    Optional<Long> closeNsAt(Peer peer, String auction) {
         return orNothing(client.reader().auctionAt(peer.validator(), peer.shard(), auction))
                 .join()
                 .map(AuctionInfo::closeNs);
