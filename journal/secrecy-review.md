@@ -265,7 +265,5 @@ validator, finds the reserves of an auction with few lots. In 1.2.0 that key tol
 | `HttpsServerTest` | as strict. The bound on connections is still checked, and the deaf connection must still be the one to close |
 | `LateRepeatTest`, `RestoredFolderTest`, `AccountsTest`, `PostponeTest` | as strict or stricter. The damaged store moved to `TraderFolderTest` |
 
-## Still open
-
-- A liar whose blind is not logged can offer one false proof after another. Each takes an urgent worker about 5 ms. Other forged
-  commands could already do as much, and nothing bounds a peer's share of that time.
+**A liar whose blind was not logged could offer one false proof after another,** and each took an urgent worker about 5 ms. Honest processes pass on
+only commands that they have verified, so one false command now has its sender's commands ignored for 5 s.

@@ -60,11 +60,12 @@ Of the 10% that was missing, about 4 points come from the lowered thresholds and
 The five days that lost most have syncs of 38 to 46 ms, or syncs and messages that straggle for seconds. The likely cause is that
 a batch waits for a whole tick's sync, and that a lane refuses bids once its oldest receipt is 600 ms late. That was not isolated.
 
+Six liars can pin about 11 MB of certificates in each of eight auctions, which outgrew the one message that a restart asked for. It now
+asks about one auction at a time, which costs a round trip each. Pages of one answer would have needed fewer, but the asker would then hold
+all of them at once, and liars could send it 1.5 GB.
+
 ## Left open
 
-- A memory can outgrow a message. Six liars can pin about 11 MB of certificates in each auction, and eight auctions can be open.
-  The process no longer throws, but gives no answer, so a peer that restarts waits until some of them settle. Certificates with
-  Merkle paths would be a sixth of the size, and memories sent an auction at a time would end it.
 - A liar's cut can give any stamp before the close to a batch that has no receipt and no record. It chooses blind.
 - A liar that keeps certifying earlier records can delay the receipts of bids that are firm in its own lane. Those bids count.
 - One liar can keep a restarted process from being ready until the cut, by promising a batch that nobody has. That was so before.

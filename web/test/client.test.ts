@@ -45,6 +45,11 @@ before(async () => {
 });
 after(() => market.close());
 
+test("the doctor passes a practice cluster, which has no warm-up", async () => {
+  const config = `${market.dir}/gavel-cluster/validator-1/shard-0/config.json`;
+  assert.match(await market.gavel("validator", "doctor", config), /skipped its warm-up/);
+});
+
 test("a bid that a slow validator holds at the close gets its receipt", async () => {
   const slow: Turn = (deliver) => sleep(2_000).then(deliver);
   assert.equal((await meeting(slow).place(bid())).type, "acknowledged");

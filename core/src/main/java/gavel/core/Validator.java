@@ -5,6 +5,7 @@ import gavel.core.lane.Held;
 import gavel.core.lane.Request;
 import gavel.core.lane.Sender;
 import gavel.core.log.ControlLog;
+import gavel.core.log.LogMemory;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -33,6 +34,7 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,8 +62,8 @@ public final class Validator {
     private final AuctionRun.Shared shared;
     private final Map<Digest, AuctionRun> runs = new LinkedHashMap<>();
 
-    /** The peers' memories, from when they are heard until the log has caught up enough to make sense of them. */
-    private @Nullable Map<Integer, Memory> inheritance;
+    /** Recovery's next step, while it waits for the log to catch up. */
+    private @Nullable Runnable onceCaughtUp;
 
     private boolean refilled;
 
@@ -73,7 +75,7 @@ public final class Validator {
         this.copier = new ResultCopier(self, results);
         this.log = new ControlLog(self, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey);
-        this.recovery = new Recovery(self, this::memoryFor, this::onHeard);
+        this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.batchServer = new BatchServer(self);
         this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::heldCents, this::takenOutside);
     }
@@ -264,10 +266,10 @@ public final class Validator {
         }
         retireRuns();
         List.copyOf(runs.values()).forEach(AuctionRun::advance);
-        if (inheritance != null && log.caughtUp()) {
-            Map<Integer, Memory> memories = inheritance;
-            inheritance = null;
-            inherit(memories);
+        if (onceCaughtUp != null && log.caughtUp()) {
+            Runnable step = onceCaughtUp;
+            onceCaughtUp = null;
+            step.run();
         }
     }
 
@@ -284,31 +286,45 @@ public final class Validator {
         refill.follow();
     }
 
-    private Memory memoryFor(int validator) {
+    private Memory memoryFor(int validator, Optional<Digest> auction) {
         return new Memory(
-                log.memory(),
-                runs.values().stream()
-                        .filter(run -> !run.isSettled())
-                        .map(run -> run.memoryFor(validator))
-                        .toList());
+                auction.isEmpty() ? log.memory() : LogMemory.EMPTY,
+                auction.map(runs::get).filter(run -> !run.isSettled()).map(run -> run.memoryFor(validator)));
     }
 
-    private void onHeard(Map<Integer, Memory> memories) {
+    private void adopt(Map<Integer, Memory> memories, Runnable then) {
         log.adopt(memories.values().stream().map(Memory::log).toList(), () -> {
-            inheritance = memories;
+            onceCaughtUp = then;
             followLedger();
         });
     }
 
-    private void inherit(Map<Integer, Memory> memories) {
-        runs.forEach((auction, run) -> {
+    private void inheritAuctions() {
+        if (runs.isEmpty()) {
+            activate();
+        } else {
+            inherit(List.copyOf(runs.values()).iterator());
+        }
+    }
+
+    private void inherit(Iterator<AuctionRun> left) {
+        if (!left.hasNext()) {
+            // Peers tell nothing of an auction that has ended meanwhile, so the log must show that end here too.
+            recovery.askAbout(Optional.empty(), memories -> adopt(memories, this::activate));
+            return;
+        }
+        AuctionRun run = left.next();
+        recovery.askAbout(Optional.of(run.auction().id()), memories -> {
             Map<Integer, Memory.OfAuction> ofAuction = new TreeMap<>();
-            memories.forEach((peer, memory) -> memory.auctions().stream()
-                    .filter(part -> part.auction().equals(auction))
-                    .findFirst()
-                    .ifPresent(part -> ofAuction.put(peer, part)));
-            run.inherit(ofAuction);
+            memories.forEach((peer, memory) -> memory.auction().ifPresent(part -> ofAuction.put(peer, part)));
+            if (runs.containsValue(run)) {
+                run.inherit(ofAuction);
+            }
+            inherit(left);
         });
+    }
+
+    private void activate() {
         self.store().afterSync(() -> {
             self.activate();
             log.start();

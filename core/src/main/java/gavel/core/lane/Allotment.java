@@ -5,11 +5,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Bidders;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -17,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges whether an account may add a sound entry to this validator's lane: by its limit, its funds and the room. */
 final class Allotment {
-    private static final long UNCOUNTED_NS = Duration.ofMillis(500).toNanos();
     private static final long RECOUNT_NS = Duration.ofSeconds(1).toNanos();
 
     /** Funds alone get no room while share work is this far behind, since the results would wait for it. */
@@ -31,9 +26,7 @@ final class Allotment {
     private final Book book;
     private final Room room;
     private final IntToLongFunction heldCents;
-
-    /** For accounts near their limit: the entries that were admitted here and that the peers may not have counted. */
-    private final Map<Integer, Deque<Long>> lateAdmissionsNs = new HashMap<>();
+    private final UncountedEntries uncounted;
 
     private @Nullable Census census;
     private long countedNs;
@@ -46,11 +39,17 @@ final class Allotment {
         this.book = book;
         this.room = new Room(Limits.entriesPerOwner(self));
         this.heldCents = heldCents;
+        this.uncounted = new UncountedEntries(self.cluster().size());
     }
 
     /** How far behind the shard is with its share work. */
     void backlog(long behindNs) {
         backlogNs = behindNs;
+    }
+
+    /** Every firm batch with an earlier stamp is in the book. */
+    void countedUpTo(long stampNs) {
+        uncounted.advance(stampNs, self.host().wallNs());
     }
 
     /**
@@ -68,6 +67,7 @@ final class Allotment {
         }
         if (refusal.isEmpty()) {
             book.count(sound.slot(), account, entry, 0);
+            uncounted.add(account);
         }
         return refusal;
     }
@@ -109,19 +109,6 @@ final class Allotment {
         if (entry.depositCents(0) > Math.max(free, 0)) {
             return Optional.of(Reason.INSUFFICIENT_FUNDS);
         }
-        return frees || isWithinOwnPart(account, left) ? Optional.empty() : Optional.of(Reason.BUSY);
-    }
-
-    /** Every validator may be admitting what the account has left, so near its limit each keeps to an equal part. */
-    private boolean isWithinOwnPart(int account, int left) {
-        if (2 * left > Limits.ENTRIES_PER_ACCOUNT) {
-            return true;
-        }
-        long nowNs = self.host().monotonicNs();
-        Deque<Long> admitted = lateAdmissionsNs.computeIfAbsent(account, _ -> new ArrayDeque<>());
-        while (!admitted.isEmpty() && nowNs - admitted.getFirst() > UNCOUNTED_NS) {
-            admitted.removeFirst();
-        }
-        return admitted.size() * (self.cluster().size() - 1) < left && admitted.add(nowNs);
+        return frees || uncounted.allowsMore(account, left) ? Optional.empty() : Optional.of(Reason.BUSY);
     }
 }

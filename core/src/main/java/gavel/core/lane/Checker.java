@@ -99,6 +99,15 @@ final class Checker implements FirmLanes {
         advance();
     }
 
+    /** Every firm batch with an earlier stamp has been checked. */
+    long checkedUpToNs() {
+        return replica.lanes().stream()
+                .flatMap(lane -> lane.firm(firm(lane.id()).size() + 1).stream())
+                .mapToLong(StampedBatch::stampNs)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Starts jobs for whatever is firm and unchecked. */
     void advance() {
         restampWholeLanes();

@@ -190,6 +190,7 @@ public final class Lanes {
         }
         repair.round();
         checker.tick();
+        allotment.countedUpTo(checker.checkedUpToNs());
         if (replica.isCut()) {
             wake();
         }

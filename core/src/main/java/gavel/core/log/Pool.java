@@ -226,7 +226,9 @@ final class Pool {
     }
 
     private void checkNext(Digest subject, Deque<Offered> rivals) {
-        while (!rivals.isEmpty() && !lacks(rivals.getFirst().command())) {
+        while (!rivals.isEmpty()
+                && (!lacks(rivals.getFirst().command())
+                        || checking.isIgnored(rivals.getFirst().from()))) {
             checking.release(rivals.removeFirst().from());
         }
         if (rivals.isEmpty()) {
@@ -237,7 +239,9 @@ final class Pool {
         Cluster cluster = self.cluster();
         checking.finish(next.from(), () -> check(cluster, next.command()), size -> {
             rivals.removeFirst();
-            if (size.isPresent() && lacks(next.command())) {
+            if (size.isEmpty()) {
+                checking.caught(next.from());
+            } else if (lacks(next.command())) {
                 add(next.command(), size.get(), next.from().shard() != 0);
             }
             checkNext(subject, rivals);

@@ -13,9 +13,10 @@ public sealed interface RecoveryMessage extends Message {
      * Without a boot it asks which boots the peer knows. With one it registers that boot, and asks for the peer's memory.
      *
      * @param nonce new for each question, so that no old reply can answer it
+     * @param auction the one whose memory is wanted, or none for the log's
      */
     @Tag(2)
-    record Ask(Digest nonce, Optional<Boot> boot) implements RecoveryMessage {}
+    record Ask(Digest nonce, Optional<Boot> boot, Optional<Digest> auction) implements RecoveryMessage {}
 
     /**
      * A peer's answer to a process that is coming back.

@@ -4,11 +4,10 @@ import gavel.core.lane.Inheritance;
 import gavel.core.log.LogMemory;
 import gavel.protocol.close.Report;
 import gavel.wire.Digest;
-import java.util.List;
 import java.util.Optional;
 
-/** What one process tells another that has just started: all that the other may once have vouched for. */
-public record Memory(LogMemory log, List<OfAuction> auctions) {
+/** What one process tells another that has just started: all that the other may once have vouched for, in the log or in one auction. */
+public record Memory(LogMemory log, Optional<OfAuction> auction) {
     /**
      * What a peer holds of one unsettled auction.
      *

@@ -4,20 +4,18 @@ import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.Store;
 import gavel.core.Table;
-import gavel.core.message.Message;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Tell;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,7 +26,8 @@ import java.util.random.RandomGenerator;
  *   <li>It registers that boot with q-1 others, who from then on say so in every vote. A certificate that counts a vote
  *       from its earlier boots therefore has an honest voter who voted first and then answered, as long as
  *       the liars and the disks that have forgotten, this one included, are fewer than 2q-n.
- *   <li>It hands their memories on, to be taken as its own.
+ *   <li>It hands their memories on, to be taken as its own: the log's, and then one auction's at a time, since liars can
+ *       swell several together past a message.
  * </ol>
  *
  * It answers the same questions from others all along.
@@ -41,22 +40,28 @@ public final class Recovery {
 
     private final Self self;
     private final BootTable boots;
-    private final IntFunction<Memory> memoryFor;
-    private final Consumer<Map<Integer, Memory>> onHeard;
+    private final BiFunction<Integer, Optional<Digest>, Memory> memoryFor;
     private final Map<Integer, Tell> replies = new TreeMap<>();
     private final BitSet answering = new BitSet();
+    private Consumer<Map<Integer, Memory>> onHeard;
     private Ask question;
     private boolean askable = true;
     private boolean heard;
     private boolean refilling;
 
-    /** @param onHeard called once, with the memories of enough peers, by validator */
-    public Recovery(Self self, IntFunction<Memory> memoryFor, Consumer<Map<Integer, Memory>> onHeard) {
+    /**
+     * @param memoryFor what a validator is told of an auction, or else of the log
+     * @param onHeard called once, with enough peers' memories of the log, by validator
+     */
+    public Recovery(
+            Self self,
+            BiFunction<Integer, Optional<Digest>, Memory> memoryFor,
+            Consumer<Map<Integer, Memory>> onHeard) {
         this.self = self;
         this.boots = new BootTable(self);
         this.memoryFor = memoryFor;
         this.onHeard = onHeard;
-        this.question = new Ask(nonce(self.host().random()), Optional.empty());
+        this.question = new Ask(nonce(self.host().random()), Optional.empty(), Optional.empty());
         this.refilling = FILLED.get(self.store()).isEmpty();
     }
 
@@ -74,8 +79,16 @@ public final class Recovery {
         ask();
         self.repeat(ASK_AGAIN, () -> {
             ask();
-            return !heard;
+            return !self.active();
         });
+    }
+
+    /** Asks for enough peers' memories of an auction, or else of the log. Call it only once the last question has its answer. */
+    public void askAbout(Optional<Digest> auction, Consumer<Map<Integer, Memory>> onHeard) {
+        this.onHeard = onHeard;
+        heard = false;
+        question = new Ask(nonce(self.host().random()), question.boot(), auction);
+        ask();
     }
 
     public boolean refilling() {
@@ -117,13 +130,11 @@ public final class Recovery {
         }
         answering.set(sender);
         boots.learn(ask.boot().stream().toList());
-        Tell tell = new Tell(ask.nonce(), refilling, boots.all(), ask.boot().map(_ -> memoryFor.apply(sender)));
+        Tell tell = new Tell(
+                ask.nonce(), refilling, boots.all(), ask.boot().map(_ -> memoryFor.apply(sender, ask.auction())));
         self.store().afterSync(() -> {
             answering.clear(sender);
-            // Liars can swell the lanes' memories past a message. The peer then waits for those auctions to settle.
-            if (Wire.encode(Message.class, tell).length <= Message.MAX_BYTES) {
-                self.send(sender, tell);
-            }
+            self.send(sender, tell);
         });
     }
 
@@ -170,7 +181,7 @@ public final class Recovery {
         Boot boot = Boot.of(self, self.boots().of(self.validator()) + 1);
         boots.learn(List.of(boot));
         replies.clear();
-        question = new Ask(nonce(self.host().random()), Optional.of(boot));
+        question = new Ask(nonce(self.host().random()), Optional.of(boot), question.auction());
         askable = false;
         self.store().afterSync(() -> {
             askable = true;

@@ -18,12 +18,12 @@ import org.junit.jupiter.api.Test;
 /** Validator 1 of 21 starts on an empty disk. The test plays the others. */
 class RecoveryTest {
     private static final TestCluster ALL = TestCluster.of(21, 14, 1);
-    private static final Memory NOTHING = new Memory(LogMemory.EMPTY, List.of());
+    private static final Memory NOTHING = new Memory(LogMemory.EMPTY, Optional.empty());
 
     private final ManualHost host = new ManualHost();
     private final Self self = ALL.self(1, host);
     private final List<Map<Integer, Memory>> heard = new ArrayList<>();
-    private final Recovery recovery = new Recovery(self, _ -> NOTHING, heard::add);
+    private final Recovery recovery = new Recovery(self, (_, _) -> NOTHING, heard::add);
 
     private static Boot boot(int validator, int number) {
         return Boot.of(ALL.self(validator, new ManualHost()), number);
@@ -71,7 +71,7 @@ class RecoveryTest {
     void anAnswerToAnEarlierQuestionDoesNotCount() {
         Ask ask = registration();
         tell(ask, 2, 13, false);
-        tell(new Ask(Digest.ZERO, ask.boot()), 14, 21, false);
+        tell(new Ask(Digest.ZERO, ask.boot(), Optional.empty()), 14, 21, false);
         assertThat(heard).isEmpty();
     }
 
@@ -85,10 +85,30 @@ class RecoveryTest {
         assertThat(heard).hasSize(1);
     }
 
+    /** Liars can pin about 11 MB of certificates in each of eight auctions, and a message holds 32. */
+    @Test
+    void eachAuctionHasAQuestionOfItsOwnThatNeedsAsManyAnswers() {
+        Ask ofLog = registration();
+        tell(ofLog, 2, 14, false);
+        List<Map<Integer, Memory>> ofAuction = new ArrayList<>();
+        recovery.askAbout(Optional.of(Digest.ZERO), ofAuction::add);
+        host.sent.clear();
+        host.runMs(250);
+        Ask ask = question();
+        assertThat(ask.auction()).contains(Digest.ZERO);
+        assertThat(ask.boot()).isEqualTo(ofLog.boot());
+        tell(ofLog, 15, 21, false);
+        tell(ask, 2, 13, false);
+        assertThat(ofAuction).isEmpty();
+        tell(ask, 21, 21, false);
+        assertThat(ofAuction).hasSize(1);
+        assertThat(heard).hasSize(1);
+    }
+
     @Test
     void aPeersBootIsOnDiskBeforeItIsAnswered() {
         host.diskStalled = true;
-        recovery.onMessage(2, new Ask(Digest.ZERO, Optional.of(boot(2, 3))));
+        recovery.onMessage(2, new Ask(Digest.ZERO, Optional.of(boot(2, 3)), Optional.empty()));
         host.runMs(10);
         assertThat(host.take(Tell.class)).isEmpty();
         host.diskStalled = false;
@@ -103,6 +123,7 @@ class RecoveryTest {
         assertThat(recovery.refilling()).isTrue();
         Recovery.genesis(host);
         host.runMs(0);
-        assertThat(new Recovery(self, _ -> NOTHING, heard::add).refilling()).isFalse();
+        assertThat(new Recovery(self, (_, _) -> NOTHING, heard::add).refilling())
+                .isFalse();
     }
 }

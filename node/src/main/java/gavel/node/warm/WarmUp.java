@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-    /** A smaller heap has no room for the practice, nor for a day that would repay it. */
-    private static final long LEAST_HEAP_BYTES = 400 << 20;
-
     private static final Duration NEAR = Duration.ofMinutes(5);
     /** Long enough for the real auction to settle and be read. */
     private static final Duration PUT_OFF = Duration.ofMinutes(15);
@@ -63,7 +60,7 @@ public final class WarmUp implements AutoCloseable {
     /** {@code wrap} gives each practice validator the kind of host that the real one has, for which to compile. */
     public static WarmUp start(Monitor monitor, BiFunction<Seat, Host, Host> wrap) {
         WarmUp warmUp = new WarmUp(monitor, wrap);
-        if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean("gavel.cold")) {
+        if (Runtime.getRuntime().maxMemory() >= Warmth.LEAST_HEAP_BYTES && !Boolean.getBoolean("gavel.cold")) {
             monitor.warmth(Warmth.UNDER_WAY);
             warmUp.thread.start();
         } else {

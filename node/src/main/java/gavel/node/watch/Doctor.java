@@ -64,7 +64,7 @@ public final class Doctor {
         doctor.checkMachine();
         doctor.checkProcess(own);
         answered(List.of(own)).forEach(process -> process.health().capacity().ifPresent(doctor::checkHeap));
-        answered(List.of(own)).forEach(process -> process.health().warmth().ifPresent(doctor::checkWarmth));
+        answered(List.of(own)).forEach(process -> doctor.checkWarmth(process.health()));
         Jvm.whyNoVectors().ifPresent(cause -> doctor.find("java", Level.FAIL, "%s", cause));
         doctor.checkPeers(own, others);
         doctor.checkClock(others);
@@ -176,13 +176,28 @@ public final class Doctor {
         }
     }
 
-    private void checkWarmth(Warmth warmth) {
-        Level level = switch (warmth) {
-            case WARM -> Level.OK;
-            case UNDER_WAY -> Level.WARN;
-            case SKIPPED, PUT_OFF, FAILED -> Level.FAIL;
-        };
-        find("warm-up", level, "%s", warmth.explanation());
+    private void checkWarmth(Health health) {
+        health.warmth().ifPresent(warmth -> {
+            Level level = switch (warmth) {
+                case WARM -> Level.OK;
+                case UNDER_WAY -> Level.WARN;
+                case SKIPPED -> isTrial(health) ? Level.WARN : Level.FAIL;
+                case PUT_OFF, FAILED -> Level.FAIL;
+            };
+            find("warm-up", level, "%s", warmth.explanation());
+        });
+    }
+
+    /** A cluster on one machine, with heaps too small to warm up, will never meet a rush. */
+    private boolean isTrial(Health health) {
+        long hosts = cluster.roster().members().stream()
+                .map(member -> member.endpoints().getFirst().host())
+                .distinct()
+                .count();
+        return hosts == 1
+                && health.capacity()
+                        .filter(capacity -> capacity.entries() < Limits.entriesIn(Warmth.LEAST_HEAP_BYTES))
+                        .isPresent();
     }
 
     private void checkPeers(Probe own, List<Probe> others) {

@@ -8,6 +8,9 @@ public enum Warmth {
     FAILED("its warm-up failed, and its log says why; restart it"),
     WARM("it has warmed up");
 
+    /** A smaller heap has no room for the practice, nor for a day that would repay it. */
+    public static final long LEAST_HEAP_BYTES = 400 << 20;
+
     private final String explanation;
 
     Warmth(String explanation) {

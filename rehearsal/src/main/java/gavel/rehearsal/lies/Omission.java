@@ -10,6 +10,7 @@ import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.CertificateBundle;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Votes like an honest validator, and afterwards claims to hold nothing. */
@@ -37,7 +38,7 @@ record Omission(Forger forger) implements Deceit {
                                         .filter(boot -> boot.validator()
                                                 == forger.peer().validator())
                                         .toList(),
-                                tell.memory().map(_ -> new Memory(LogMemory.EMPTY, List.of())));
+                                tell.memory().map(_ -> new Memory(LogMemory.EMPTY, Optional.empty())));
                     default -> message;
                 });
     }

@@ -1,0 +1,47 @@
+package gavel.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.ManualHost;
+import gavel.core.Peer;
+import gavel.core.TestCluster;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.opening.ProvedBlind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PoolTest {
+    private static final TestCluster ALL = TestCluster.of(4, 3, 1);
+
+    @Test
+    void afterOneFalseProofNothingMoreOfItsSenderIsCheckedForAWhile() {
+        Market market = new Market(ALL);
+        ManualHost host = new ManualHost();
+        Ledger ledger = new Ledger(market.cluster);
+        ledger.apply(List.of(market.order(market.list("day"))));
+        List<Command> added = new ArrayList<>();
+        Pool pool = new Pool(ALL.self(1, host), ledger, () -> 1, added::add);
+        Command sound = market.blind("day", 2, 1);
+        Command anothers = market.blind("day", 3, 2);
+        Command unsound = new Command.PublishProvedBlind(ProvedBlind.sign(
+                market.id("day"), 2, blind(anothers).key(), blind(sound).sealed(), ALL.identity(2)));
+
+        pool.onSubmit(new Peer(2, 0), unsound);
+        pool.onSubmit(new Peer(2, 0), sound);
+        pool.onSubmit(new Peer(3, 0), anothers);
+        host.runMs(1_000);
+        pool.onSubmit(new Peer(2, 0), sound);
+        host.runMs(5_000);
+        assertThat(added).containsExactly(anothers);
+
+        pool.onSubmit(new Peer(2, 0), sound);
+        host.runMs(1);
+        assertThat(added).containsExactly(anothers, sound);
+    }
+
+    private static ProvedBlind blind(Command command) {
+        return ((Command.PublishProvedBlind) command).blind();
+    }
+}
