@@ -165,6 +165,7 @@ public final class Validator {
     public void onLinkRenewed(Peer peer) {
         if (peer.shard() == self.shard()) {
             self.liveness().sendNextBeat();
+            recovery.registerAgainAt(peer);
         }
     }
 

@@ -91,6 +91,13 @@ public final class Recovery {
         ask();
     }
 
+    /** For a peer that may have missed this boot. Its votes and those of peers that know the boot are dearer to combine. */
+    public void registerAgainAt(Peer peer) {
+        if (heard) {
+            self.send(peer, question);
+        }
+    }
+
     public boolean refilling() {
         return refilling;
     }

@@ -3,6 +3,7 @@ package gavel.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
+import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.TestCluster;
 import gavel.core.log.LogMemory;
@@ -103,6 +104,14 @@ class RecoveryTest {
         tell(ask, 21, 21, false);
         assertThat(ofAuction).hasSize(1);
         assertThat(heard).hasSize(1);
+    }
+
+    @Test
+    void aPeerThatWasOutOfReachIsToldOfTheBootLater() {
+        Ask ask = registration();
+        tell(ask, 2, 14, false);
+        recovery.registerAgainAt(new Peer(21, 0));
+        assertThat(host.sent).containsExactly(new ManualHost.Sent(List.of(new Peer(21, 0)), ask));
     }
 
     @Test
