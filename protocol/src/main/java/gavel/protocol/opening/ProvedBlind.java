@@ -22,6 +22,9 @@ import java.util.random.RandomGenerator;
 public record ProvedBlind(Digest auction, int validator, Element key, SealedScalar sealed, Signature signature) {
     private static final Domain SIGNED = new Domain("proved-blind-signature");
 
+    /** A proof takes 720 multiplications, and comes again in each block that is proposed with it. */
+    private static final RecentVerdicts PROOFS = new RecentVerdicts();
+
     public static ProvedBlind make(
             Cluster cluster, Digest auction, int validator, Scalar blind, SigningKey identity, RandomGenerator random) {
         SealedScalar sealed = SealedScalar.seal(cluster.key(), Labels.blind(auction, validator), blind, random);
@@ -35,9 +38,12 @@ public record ProvedBlind(Digest auction, int validator, Element key, SealedScal
     }
 
     public boolean verify(Cluster cluster) {
+        Digest signed = SIGNED.hash(auction, validator, key, sealed);
         return cluster.has(validator)
-                && cluster.identity(validator).verify(SIGNED.hash(auction, validator, key, sealed), signature)
-                && sealed.proves(cluster.key(), Labels.blind(auction, validator), key);
+                && cluster.identity(validator).verify(signed, signature)
+                && PROOFS.verdict(
+                        List.of(cluster.key(), signed),
+                        () -> sealed.proves(cluster.key(), Labels.blind(auction, validator), key));
     }
 
     /** What the ledger keeps of it. Each copy has the signature of the whole, and does not verify alone. */

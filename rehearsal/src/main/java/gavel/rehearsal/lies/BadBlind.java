@@ -9,16 +9,22 @@ import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.ProvedBlind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Keeps its true Z, so that its blinded shares verify, and seals some other scalar beside it. */
-record BadBlind(Forger forger) implements Deceit {
+record BadBlind(Forger forger, Map<List<Object>, Message> submissions) implements Deceit {
+    BadBlind(Forger forger) {
+        this(forger, new HashMap<>());
+    }
+
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
         if (message instanceof LogMessage.Submit(Command.PublishProvedBlind(ProvedBlind blind)) && isOwn(blind)) {
-            to.forEach(peer -> onward.accept(List.of(peer), submission(blind)));
+            to.forEach(peer -> onward.accept(List.of(peer), submission(peer, blind)));
         } else if (message instanceof LogMessage.Propose proposal) {
             onward.accept(to, proposal.body().map(body -> spoil(proposal, body)).orElse(proposal));
         } else {
@@ -42,8 +48,9 @@ record BadBlind(Forger forger) implements Deceit {
                 Optional.of(spoilt));
     }
 
-    private Message submission(ProvedBlind blind) {
-        return new LogMessage.Submit(spoil(blind));
+    /** Each peer has its own, and gets the same one again at each resend, since a proof is dear. */
+    private Message submission(Peer peer, ProvedBlind blind) {
+        return submissions.computeIfAbsent(List.of(peer, blind.auction()), _ -> new LogMessage.Submit(spoil(blind)));
     }
 
     /** Either with the proof of another scalar, or in the form of version 1, which has none. */
