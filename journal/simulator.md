@@ -11,7 +11,7 @@ replayable, within about 100 core-hours.
 **Real cryptography, no shortcuts.** We expected to need a cache of signature verdicts, or a toy group. We measured first.
 With libsodium and plain shares, 200 days took 2.0 core-seconds each. With the vector kernel and blinded shares, and longer
 days, 3,000 took 263 s on 10 threads, or about 0.9 (a shared, busy machine, so noisy). That is 25 core-hours for 100,000, so
-neither shortcut was built. The one saving is a key ceremony for each size, not for each day.
+neither shortcut was built. The savings are a key ceremony for each size, not for each day, and [one check of each blind's proof](#the-cost-of-a-day).
 
 **Judge from outside.** The checks read traffic, answers and public methods. The core was being written at the same time,
 and the checks of lanes, log, rows and money came through the change from plain to blinded shares untouched.
@@ -174,9 +174,44 @@ A sweep of 100,000 days at be27cfc **did not finish**, and printed no count. Fro
 
 | what it found | cause | change |
 | --- | --- | --- |
-| about 120 days never ended | the checker gives `Voice.choose` a vote from every boot of every validator, and the search is exponential in those | it stops at once when too few validators are left. **That is not enough**: in 9 more minutes on 14 threads, from seed 200001, no day failed and at least one again did not end |
+| about 120 days never ended | the checker gives `Voice.choose` a vote from every boot of every validator, and the search is exponential in those | stopping when too few validators are left was not enough. See [below](#the-search-for-a-quorum) |
 | seed 34200 threw at the opening | a ledger that jumped to a snapshot appended the blinds that it already had | they are replaced, and `LedgerTest` has the case |
 | seven seeds, such as 43397, answered `Pending` on a calm day | with slow disks, a lane's first batch took the peers' silence for being cut off | until its first receipt, a lane allows for its own disk's time |
 | seeds 16908, 33603 and 44541 failed `receipts-are-revealed` | the check was wrong. The cut was logged and had the batch, but a later ack was held against earlier reports | after the cut is logged, only cuts are checked. A model that did not write the change confirmed that no real loss escapes it |
 
 All eleven seeds now pass.
+
+## The search for a quorum
+
+Voices that agree are an independent set in the graph of disagreements. A liar's claim about another's boot has no proof, so
+liars can draw almost any graph, and no polynomial method is exact. The old search tried dropping each end of each
+disagreement. A validator has one voice from each peer, so liars could drive it to 2^(n-q) passes over all pairs: 128 at 14 of
+21 and 1,024 at 21 of 31, for every vote that came. A client never could, since it checks exactly q voices.
+
+`QuorumSearch` first takes voices in order, which is the old first try and nearly always enough. Otherwise it compares each pair
+once, drops any voice whose rival excludes nothing more, and branches on the most disputed one that is left. Dropping alone
+settles an honest history of boots, and liars who each dispute one validator. `VoiceTest` compares it with trying every subset.
+A heuristic that drops both ends of a disagreement was rejected on paper: with exactly q honest validators up, one liar would stop it.
+
+A day that spins inside one event now fails with its seed and its stack after five minutes of CPU time. A limit by the clock
+would fail days on a busy machine.
+
+## A vote clock that is not inherited
+
+`ranks-follow-time` failed only when n-q+1 validators voted too early for one batch. That takes a lost disk and a clock set back
+on each, and about 60 likely days had missed it. The check now also holds each validator to the rule that the promise rests on.
+
+| planted bug | caught on, of days with lost disks and clocks set back |
+| --- | --- |
+| nothing of the vote clock is inherited, as in the design's model | 31 of 120 |
+| only the latest acked stamp is not inherited | 1 of 150 |
+| the same, with all ticks swallowed after some acks | 0 of 200, so that fault was not kept |
+
+The second shows only between an aim's receipt and the next votes, which move every clock past it. `HostilePeerTest` has that case.
+
+## The cost of a day
+
+In a profile of 300 days, two thirds of the time was cryptography and the checks took under a twentieth. Proofs of blinds were
+30%: every process checked each one, and a `bad_blind` liar made a new one at each resend. A program now remembers its last 1,024
+verdicts on them, which the processes of a simulated day share, and the liar keeps one for each peer. They are now 3%.
+Signatures are the largest part left, at 21%. Remembering those too would put a lookup on a validator's busiest path, so it was not built.
