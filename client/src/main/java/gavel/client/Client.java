@@ -44,7 +44,9 @@ public final class Client implements AutoCloseable {
      */
     public CompletableFuture<Void> connect(int shard) {
         CompletableFuture<Void> tried = new CompletableFuture<>();
-        loop.execute(() -> links(shard).keepOpen().onComplete(_ -> tried.complete(null)));
+        loop.execute(() -> {
+            var _ = links(shard).keepOpen().thenAccept(tried::complete);
+        });
         return tried;
     }
 
@@ -103,10 +105,12 @@ public final class Client implements AutoCloseable {
         Links links = links(shard);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         loop.execute(() -> links.to(validator)
-                .call(call)
-                .onSuccess(reply::complete)
-                .onFailure(cause -> reply.completeExceptionally(new ClusterException(
-                        false, "validator " + validator + " did not answer: " + cause.getMessage()))));
+                .submit(
+                        call,
+                        () -> {},
+                        reply::complete,
+                        cause -> reply.completeExceptionally(new ClusterException(
+                                false, "validator " + validator + " did not answer: " + cause.getMessage()))));
         return reply;
     }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Does what the bid policy asks, over HTTP and on the process's workers, and answers on the client's loop. */
+/** Does what the bid policy asks, over the real connections and on the process's workers, and answers on the client's loop. */
 final class HttpErrands implements Errands {
     private final Client client;
     private final Links links;
@@ -58,9 +58,11 @@ final class HttpErrands implements Errands {
     @Override
     public void submit(int validator, byte[] entries, Listener listener) {
         Link link = links.to(validator);
-        link.submit(Call.post(url, entries), listener::onNotice)
-                .onSuccess(reply -> read(reply, listener))
-                .onFailure(_ -> links.loop().execute(() -> listener.onFailure(link.isOpen())));
+        link.submit(
+                Call.post(url, entries),
+                listener::onNotice,
+                reply -> read(reply, listener),
+                _ -> listener.onFailure(link.isOpen()));
     }
 
     @Override

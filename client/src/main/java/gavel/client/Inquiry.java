@@ -181,8 +181,6 @@ final class Inquiry<T> {
         asked.flying++;
         var _ = links.to(validator)
                 .call(call)
-                .toCompletionStage()
-                .toCompletableFuture()
                 .thenApplyAsync(reply -> weigh(asked, validator, reply))
                 .exceptionally(error -> () -> trouble =
                         "validator " + validator + ": " + Futures.cause(error).getMessage())

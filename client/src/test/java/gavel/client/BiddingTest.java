@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -46,7 +47,7 @@ class BiddingTest {
 
     enum Lie {
         SILENCE((_, _) -> {}),
-        HANGS_UP((_, asked) -> asked.http().connection().close()),
+        HANGS_UP((_, asked) -> asked.hangUp()),
         ERROR((_, asked) -> asked.fail(400, "no")),
         GARBAGE((_, asked) -> asked.reply("garbage")),
         TOO_FEW_ANSWERS((_, asked) -> asked.reply(Answers.all(0, new Answers.Pending()))),
@@ -167,11 +168,11 @@ class BiddingTest {
         servers.script = asked -> {
             if (asked.turn() == 0) {
                 failure.answer.accept(this, asked);
-            } else if (!asked.http().path().equals(Urls.receipts(AUCTION))) {
+            } else if (!asked.path().equals(Urls.receipts(AUCTION))) {
                 refuse(asked, Reason.CLOSED);
             } else if (asked.turn() == 1) {
                 asked.reply(servers.receipts(AUCTION, 1, bid, QUORUM - 1));
-            } else if (asked.http().getParam("waitMs") != null) {
+            } else if (asked.head().path().contains("waitMs")) {
                 asked.reply(servers.receipts(AUCTION, 1, bid, QUORUM));
             }
         };
@@ -186,7 +187,7 @@ class BiddingTest {
     @Test
     void aBidThatTheCutLacksIsNotCarriedRoundAllValidators() {
         servers.script = asked -> {
-            if (asked.http().path().equals(Urls.receipts(AUCTION))) {
+            if (asked.path().equals(Urls.receipts(AUCTION))) {
                 asked.reply(Answers.all(1, new Answers.Pending()));
             } else if (asked.turn() > 0) {
                 refuse(asked, Reason.CLOSED);
@@ -194,17 +195,18 @@ class BiddingTest {
         };
         assertThat(send(bids(1), Duration.ZERO)).containsExactly(new Fate.Unknown());
         assertThat(servers.heard)
-                .filteredOn(asked -> asked.http().path().equals(Urls.entries(AUCTION)))
+                .filteredOn(asked -> asked.path().equals(Urls.entries(AUCTION)))
                 .hasSizeLessThan(SIZE);
     }
 
     @Test
     void aReceiptThatFollowsOthersWordOfTheCloseIsTaken() {
+        AtomicBoolean answered = new AtomicBoolean();
         servers.script = asked -> {
-            if (asked.http().path().equals(Urls.receipts(AUCTION))) {
+            if (asked.path().equals(Urls.receipts(AUCTION))) {
                 asked.reply(Answers.all(1, new Answers.Pending()));
                 Asked first = servers.heard.element();
-                if (!first.http().response().ended()) {
+                if (!answered.getAndSet(true)) {
                     acknowledge(first);
                 }
             } else if (asked.turn() > 0) {
@@ -267,7 +269,7 @@ class BiddingTest {
         int count = 60;
         AtomicInteger refusals = new AtomicInteger();
         servers.script = asked -> {
-            if (asked.http().path().equals(Urls.STATUS)) {
+            if (asked.path().equals(Urls.STATUS)) {
                 asked.fail(503, "not scripted");
             } else if (asked.validator() <= LIARS) {
                 refusals.incrementAndGet();
@@ -311,7 +313,7 @@ class BiddingTest {
     void aValidatorThatHasFailedIsAskedAgainWhileAllOtherHandshakesHang() throws Exception {
         AtomicInteger requests = new AtomicInteger();
         servers.script = asked -> {
-            if (asked.http().path().equals(Urls.STATUS) || requests.getAndIncrement() == 0) {
+            if (asked.path().equals(Urls.STATUS) || requests.getAndIncrement() == 0) {
                 asked.fail(503, "not now");
             } else {
                 acknowledge(asked);
@@ -379,7 +381,7 @@ class BiddingTest {
                         fate -> assertThat(fate.receipt().verify(servers.cluster, AUCTION, 0, bid.leaf(0)))
                                 .isTrue());
         assertThat(servers.heard)
-                .filteredOn(asked -> asked.http().path().equals(Urls.entries(AUCTION)))
+                .filteredOn(asked -> asked.path().equals(Urls.entries(AUCTION)))
                 .allMatch(asked -> asked.entries().equals(bid));
     }
 

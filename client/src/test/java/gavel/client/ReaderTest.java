@@ -91,7 +91,7 @@ class ReaderTest {
     void withTooFewToOutvoteLiarsATraderIsShownNoMoreHeldAndTheExchangeNoFigure() {
         IntStream.rangeClosed(ScriptedCluster.LIARS + 3, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> asked.reply(
-                asked.http().path().equals(Urls.ACCOUNTS)
+                asked.path().equals(Urls.ACCOUNTS)
                         ? new Replies.Balances(List.of(viewOf(asked, 1_000)), Optional.empty())
                         : new AccountInfo(viewOf(asked, 1_000), List.of()));
         assertThat(reader.account("anna", KEY).join().balance().held().cents()).isLessThanOrEqualTo(110);
@@ -104,9 +104,8 @@ class ReaderTest {
     void survivorsWithoutAQuorumWhoDifferOnWhatIsHeldStillGiveBalances() {
         IntStream.rangeClosed(ScriptedCluster.QUORUM, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> {
-            asked.http().response().putHeader(Urls.WITHOUT_QUORUM_HEADER, "1");
             Balance view = viewOf(asked, 0).withHeld(new Money(asked.validator() % 2 == 0 ? 100 : 150));
-            asked.reply(new Replies.Balances(List.of(view), Optional.empty()));
+            asked.replyWithoutQuorum(new Replies.Balances(List.of(view), Optional.empty()));
         };
         Client client = network.client();
         assertThat(client.reader().balances(KEY, Optional.empty()).join())
@@ -145,7 +144,7 @@ class ReaderTest {
     void aPollThatIsNeverAnsweredIsRenewedOnAConnectionThatStaysInUse() throws InterruptedException {
         CountDownLatch polls = new CountDownLatch(2);
         servers.script = asked -> {
-            if (asked.http().path().equals(Urls.STATUS)) {
+            if (asked.path().equals(Urls.STATUS)) {
                 asked.fail(503, "not scripted");
             } else {
                 polls.countDown();
@@ -163,7 +162,7 @@ class ReaderTest {
     void aWaitingReaderMostlyKeepsItsConnectionsButInTheEndAsksEveryone() {
         servers.script = asked -> {
             if (asked.turn() < ScriptedCluster.LIARS) {
-                asked.http().response().setStatusCode(204).end();
+                asked.send(204, new byte[0]);
             } else {
                 asked.fail(410, "cancelled");
             }
@@ -211,7 +210,7 @@ class ReaderTest {
     @Test
     void norCanTheyAnswerWithAnotherAuctionThatOpensSooner() {
         AuctionInfo other = new AuctionInfo(LISTING.id(servers.cluster), "day", 1, 1, Stage.OPEN, Optional.empty());
-        servers.script = asked -> asked.reply(asked.http().path().equals(Urls.listing(other.id())) ? LISTING : other);
+        servers.script = asked -> asked.reply(asked.path().equals(Urls.listing(other.id())) ? LISTING : other);
         assertThat(reader.auction(other.id().toString())).succeedsWithin(SOON).isEqualTo(other);
         for (String wanted : List.of("next-day", Digest.ZERO.toString())) {
             assertThat(reader.auction(wanted))
@@ -248,7 +247,7 @@ class ReaderTest {
                 LISTING,
                 Urls.AUCTIONS,
                 new Replies.Auctions(List.of(info), Optional.empty()));
-        servers.script = asked -> asked.reply(replies.get(asked.http().path()));
+        servers.script = asked -> asked.reply(replies.get(asked.path()));
         return info;
     }
 

@@ -1,5 +1,7 @@
 package gavel.client;
 
+import gavel.client.net.Frames;
+import gavel.client.net.Tls;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -16,15 +18,25 @@ import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.json.JsonObject;
-import io.vertx.core.net.PemKeyCertOptions;
-import java.io.StringWriter;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
@@ -34,11 +46,11 @@ import java.util.Date;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Ten TLS servers with real keys, of which seven certify and three may lie. A test scripts what they answer. */
@@ -52,19 +64,38 @@ public final class ScriptedCluster implements AutoCloseable {
      *
      * @param turn how many different validators were asked before this one first was
      */
-    record Asked(int validator, int turn, HttpServerRequest http, byte[] body) {
+    record Asked(int validator, int turn, Frames.RequestHead head, byte[] body, Channel channel) {
+        String path() {
+            return head.path().replaceFirst("[?].*", "");
+        }
+
         Entries entries() {
             return new Entries(body);
         }
 
         void reply(Object value) {
-            http.response().end(Buffer.buffer(Wire.encode(value)));
+            send(200, Wire.encode(value));
         }
 
         void fail(int status, String detail) {
-            http.response()
-                    .setStatusCode(status)
-                    .end(JsonObject.of("detail", detail).toBuffer());
+            send(status, detail.getBytes(StandardCharsets.UTF_8));
+        }
+
+        void replyWithoutQuorum(Object value) {
+            send(200, Wire.encode(value), true);
+        }
+
+        void send(int status, byte[] bytes) {
+            send(status, bytes, false);
+        }
+
+        private void send(int status, byte[] bytes, boolean withoutQuorum) {
+            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(
+                    new Frames.ReplyHead(head.id(), bytes.length, status, withoutQuorum).bytes(), bytes));
+        }
+
+        void hangUp() {
+            var _ = channel.close();
         }
     }
 
@@ -76,9 +107,9 @@ public final class ScriptedCluster implements AutoCloseable {
     final Queue<Asked> heard = new ConcurrentLinkedQueue<>();
     volatile Script script = _ -> {};
 
-    private final Vertx vertx = Vertx.vertx();
+    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final List<SigningKey> identities = new ArrayList<>();
-    private final List<HttpServer> servers = new ArrayList<>();
+    private final List<ChannelGroup> servers = new ArrayList<>();
     private final List<Integer> turns = new ArrayList<>();
 
     public ScriptedCluster() throws Exception {
@@ -92,12 +123,12 @@ public final class ScriptedCluster implements AutoCloseable {
         for (int validator = 1; validator <= SIZE; validator++) {
             identities.add(SigningKey.generate(random));
             KeyPair tls = KeyPairGenerator.getInstance("EC").generateKeyPair();
-            servers.add(serve(validator, tls, address));
+            int port = serve(validator, tls, address);
             members.add(new Roster.Member(
                     "v" + validator,
                     identities.getLast().verifyingKey(),
                     PinnedTrust.pin(tls.getPublic()),
-                    List.of(new Roster.Endpoint(host, 1, servers.getLast().actualPort()))));
+                    List.of(new Roster.Endpoint(host, 1, port))));
         }
         Roster roster =
                 new Roster("test", 1, QUORUM, 1, SigningKey.generate(random).verifyingKey(), members);
@@ -131,7 +162,7 @@ public final class ScriptedCluster implements AutoCloseable {
     }
 
     void stop(int validator) {
-        servers.get(validator - 1).close().await();
+        servers.get(validator - 1).close().awaitUninterruptibly();
     }
 
     List<Integer> validatorsAsked() {
@@ -140,7 +171,8 @@ public final class ScriptedCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        vertx.close().await();
+        servers.forEach(server -> server.close().awaitUninterruptibly());
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private synchronized int turn(int validator) {
@@ -150,30 +182,62 @@ public final class ScriptedCluster implements AutoCloseable {
         return turns.indexOf(validator);
     }
 
-    private HttpServer serve(int validator, KeyPair tls, String address) throws Exception {
+    private int serve(int validator, KeyPair tls, String address) throws Exception {
         X500Name name = new X500Name("CN=test");
         Date now = Date.from(Instant.now());
         var certificate = new JcaX509v3CertificateBuilder(name, BigInteger.ONE, now, now, name, tls.getPublic())
                 .build(new JcaContentSignerBuilder("SHA256withECDSA").build(tls.getPrivate()));
-        PemKeyCertOptions keys = new PemKeyCertOptions()
-                .setCertValue(pem(certificate))
-                .setKeyValue(pem(new JcaPKCS8Generator(tls.getPrivate(), null)));
-        return vertx.createHttpServer(
-                        new HttpServerOptions().setSsl(true).setUseAlpn(true).setKeyCertOptions(keys))
-                .requestHandler(http -> http.body().onSuccess(body -> {
-                    Asked asked = new Asked(validator, turn(validator), http, body.getBytes());
-                    heard.add(asked);
-                    script.answer(asked);
-                }))
-                .listen(0, address)
-                .await();
+        SslContext context = Tls.context(
+                SslContextBuilder.forServer(
+                        tls.getPrivate(), new JcaX509CertificateConverter().getCertificate(certificate)),
+                Frames.PROTOCOL);
+        ChannelGroup channels = new DefaultChannelGroup(loop.next(), true);
+        servers.add(channels);
+        Channel listener = new ServerBootstrap()
+                .group(loop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channels.add(channel);
+                        channel.pipeline().addLast(context.newHandler(channel.alloc()), new Requests(validator));
+                    }
+                })
+                .bind(address, 0)
+                .sync()
+                .channel();
+        channels.add(listener);
+        return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    private static Buffer pem(Object value) throws Exception {
-        StringWriter text = new StringWriter();
-        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-            writer.writeObject(value);
+    private final class Requests extends ByteToMessageDecoder {
+        private final int validator;
+
+        Requests(int validator) {
+            this.validator = validator;
         }
-        return Buffer.buffer(text.toString());
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
+            ByteBuf ahead = in.duplicate();
+            Frames.RequestHead.read(ahead)
+                    .filter(head -> ahead.readableBytes() >= head.bodyBytes())
+                    .ifPresent(head -> {
+                        byte[] body = new byte[Math.max(0, head.bodyBytes())];
+                        in.readerIndex(ahead.readerIndex()).readBytes(body);
+                        if (head.path().equals(Frames.PING)) {
+                            new Asked(validator, 0, head, body, context.channel()).send(204, body);
+                        } else {
+                            Asked asked = new Asked(validator, turn(validator), head, body, context.channel());
+                            heard.add(asked);
+                            script.answer(asked);
+                        }
+                    });
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            var _ = context.close();
+        }
     }
 }

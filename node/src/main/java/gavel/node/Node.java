@@ -12,6 +12,7 @@ import gavel.node.host.ProcessHost;
 import gavel.node.host.Workers;
 import gavel.node.keys.KeyFolder;
 import gavel.node.net.HttpsServer;
+import gavel.node.net.Incoming;
 import gavel.node.net.Network;
 import gavel.node.net.Site;
 import gavel.node.net.SocketWatcher;
@@ -28,7 +29,6 @@ import gavel.node.web.Board;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import io.vertx.core.net.SocketAddress;
-import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 
@@ -65,7 +65,7 @@ public final class Node implements AutoCloseable {
             Database database,
             UnaryOperator<Host> wrap,
             BiPredicate<Peer, Message> inbound,
-            Consumer<Router> ahead)
+            Predicate<Incoming> requests)
             throws IOException {
         Cluster cluster = seat.cluster();
         Site site = seat.site();
@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
-            this.api = new Api(validator, core::arrive);
+            this.api = new Api(validator, core::arrive, requests);
             closers.push(api::close);
             core.execute(validator::start);
             this.monitor = new Monitor(validator, core, network, site.log(Monitor.class));
@@ -102,12 +102,13 @@ public final class Node implements AutoCloseable {
 
             network.listen();
             Board board = new Board(cluster, self);
-            server.listen(router -> {
-                ahead.accept(router);
-                api.mount(router);
-                board.mount(router);
-                monitor.mount(router);
-            });
+            server.listen(
+                    router -> {
+                        api.mount(router);
+                        board.mount(router);
+                        monitor.mount(router);
+                    },
+                    api::handle);
             core.start(network::flush);
         } catch (IOException | RuntimeException e) {
             close();
@@ -135,16 +136,16 @@ public final class Node implements AutoCloseable {
      */
     public static Node start(NodeConfig config, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound)
             throws IOException {
-        return start(config, wrap, inbound, SocketWatcher.NONE, _ -> {});
+        return start(config, wrap, inbound, SocketWatcher.NONE, _ -> true);
     }
 
-    /** The same with faults beneath TLS, and routes that come {@code ahead} of the API's. */
+    /** The same with faults beneath TLS, and a test that says whether the API is to see a request. */
     public static Node start(
             NodeConfig config,
             UnaryOperator<Host> wrap,
             BiPredicate<Peer, Message> inbound,
             SocketWatcher sockets,
-            Consumer<Router> ahead)
+            Predicate<Incoming> requests)
             throws IOException {
         Group.warmUp();
         Seat seat = Seat.read(config);
@@ -154,7 +155,7 @@ public final class Node implements AutoCloseable {
                 new DataFolder(config.data()).open(seat.cluster(), seat.site().self()),
                 wrap,
                 inbound,
-                ahead);
+                requests);
     }
 
     /**
@@ -181,7 +182,7 @@ public final class Node implements AutoCloseable {
     public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
         Database database = Database.inMemory();
         markIfNew(database, seat.site().self());
-        return new Node(seat, database, wrap, (_, _) -> true, _ -> {});
+        return new Node(seat, database, wrap, (_, _) -> true, _ -> true);
     }
 
     /**

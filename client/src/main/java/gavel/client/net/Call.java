@@ -2,7 +2,7 @@ package gavel.client.net;
 
 import java.util.Optional;
 
-/** One HTTP request: a POST if it has a body, and otherwise a GET. */
+/** One request: a POST if it has a body, and otherwise a GET. */
 public record Call(String path, Optional<byte[]> body, Optional<String> authorization) {
     public static Call get(String path) {
         return new Call(path, Optional.empty(), Optional.empty());

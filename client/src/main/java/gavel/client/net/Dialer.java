@@ -3,134 +3,156 @@ package gavel.client.net;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.file.PinnedTrust;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OpenSsl;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpVersion;
-import io.vertx.core.internal.VertxInternal;
-import io.vertx.core.net.JdkSSLEngineOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.SSLEngineOptions;
-import io.vertx.core.net.SocketAddress;
-import io.vertx.core.net.TrustOptions;
-import java.net.InetAddress;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Set;
+import java.net.ProtocolException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
-/** Owns the event loops, and opens HTTP/2 connections whose TLS keys are the ones pinned in the cluster file. */
+/** Owns the event loops, and opens connections whose TLS keys are the ones pinned in the cluster file. */
 public final class Dialer implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 5_000;
 
-    /** The default of 64 KiB would cost a large result a round trip for each such part. */
-    private static final int WINDOW_BYTES = 4 << 20;
+    /** Bids are sealed on this curve anyway, and the default's second key exchange would add 2 KB to every handshake. */
+    private static final String[] KEY_EXCHANGE = {"X25519"};
 
     private final Roster roster;
-    private final VertxInternal vertx;
-    private final HttpClientAgent agent;
     private final Addresses addresses;
+    private final EventLoopGroup loops;
+    private final SslContext tls;
 
     public Dialer(Cluster cluster, int threads) {
-        this(cluster.roster(), loops(threads), new Addresses());
+        this(cluster.roster(), threads, new Addresses());
     }
 
-    /** On the caller's event loops, which {@link #close} would end. */
-    public Dialer(Roster roster, Vertx vertx, Addresses addresses) {
+    Dialer(Roster roster, int threads, Addresses addresses) {
         this.roster = roster;
-        this.vertx = (VertxInternal) vertx;
         this.addresses = addresses;
-        this.agent = vertx.createHttpClient(new HttpClientOptions()
-                .setProtocolVersion(HttpVersion.HTTP_2)
-                .setSsl(true)
-                .setUseAlpn(true)
-                .setSslEngineOptions(tlsEngine())
-                .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
-                .setTrustOptions(TrustOptions.wrap(PinnedTrust.of(roster)))
-                .setVerifyHost(false)
-                .setConnectTimeout(CONNECT_TIMEOUT_MS)
-                .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)));
+        this.loops = loops(threads);
+        this.tls = Tls.context(
+                SslContextBuilder.forClient()
+                        .trustManager(PinnedTrust.of(roster))
+                        .endpointIdentificationAlgorithm(null)
+                        .option(OpenSslContextOption.GROUPS, KEY_EXCHANGE),
+                Frames.PROTOCOL);
     }
 
     public static void preload() {
-        tlsEngine();
-        var _ = loops(1).close();
-    }
-
-    /** BoringSSL wherever it loads, for the sake of its handshakes. */
-    public static SSLEngineOptions tlsEngine() {
-        return OpenSsl.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions();
+        var _ = OpenSsl.isAvailable();
+        var _ = loops(1).shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
     /** One of the event loops, in turn. */
     public Loop nextLoop() {
-        return new Loop(vertx.createEventLoopContext());
+        return new Loop(loops.next());
     }
 
-    /** Call it on the loop that is to own the connection. */
-    public Future<HttpClientConnection> dial(int validator, int shard) {
-        Roster.Endpoint endpoint = roster.member(validator).endpoints().get(shard);
-        Context loop = vertx.getOrCreateContext();
-        return Future.fromCompletionStage(
-                addresses.connect(
-                        endpoint.host(),
-                        action -> loop.runOnContext(_ -> action.run()),
-                        address -> dial(validator, endpoint, address).toCompletionStage(),
-                        HttpClientConnection::close),
-                loop);
+    /** Call it on {@code loop}, where it also completes. The channel has done its handshake. */
+    CompletableFuture<Channel> dial(int validator, int shard, Loop loop) {
+        Roster.Member member = roster.member(validator);
+        Roster.Endpoint endpoint = member.endpoints().get(shard);
+        return addresses.connect(
+                endpoint.host(),
+                loop,
+                address -> dial(member, new InetSocketAddress(address, endpoint.apiPort()), loop),
+                second -> {
+                    var _ = second.close();
+                });
     }
 
     @Override
-    public void close() {
-        vertx.close().await();
-    }
-
-    private Future<HttpClientConnection> dial(int validator, Roster.Endpoint endpoint, InetAddress address) {
-        try {
-            return agent.connect(new HttpConnectOptions()
-                            .setServer(
-                                    SocketAddress.inetSocketAddress(new InetSocketAddress(address, endpoint.apiPort())))
-                            .setHost(endpoint.urlHost()))
-                    .compose(connection -> requireKeyOf(validator, connection))
-                    .map(Dialer::widen);
-        } catch (IllegalStateException closing) {
-            // Closing ends each connection, and its client then tries to replace it.
-            return Future.failedFuture(closing);
+    public synchronized void close() {
+        if (!loops.isShuttingDown()) {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS)
+                    .addListener(_ -> ReferenceCountUtil.release(tls))
+                    .awaitUninterruptibly(5, TimeUnit.SECONDS);
         }
     }
 
-    private static VertxInternal loops(int threads) {
-        return (VertxInternal) Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(threads)
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+    private CompletableFuture<Channel> dial(Roster.Member member, InetSocketAddress address, Loop loop) {
+        // Closing ends each connection, and its client then tries to replace it.
+        if (loops.isShuttingDown()) {
+            return CompletableFuture.failedFuture(new ClosedChannelException());
+        }
+        Handshake handshake = new Handshake(member);
+        var _ = new Bootstrap()
+                .group(loop.thread())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .disableResolver()
+                .handler(handshake)
+                .connect(address)
+                .addListener((ChannelFuture connected) -> {
+                    if (!connected.isSuccess()) {
+                        handshake.done.completeExceptionally(connected.cause());
+                    }
+                });
+        return handshake.done;
     }
 
-    /** Vert.x has an option for the connection's window, but applies it only to pooled connections. */
-    private static HttpClientConnection widen(HttpClientConnection connection) {
-        connection.setWindowSize(WINDOW_BYTES);
-        return connection;
+    private static EventLoopGroup loops(int threads) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory("gavel-client", true), NioIoHandler.newFactory());
     }
 
-    /** The handshake passes any member's key, and one member must not be counted as several. */
-    private Future<HttpClientConnection> requireKeyOf(int validator, HttpClientConnection connection) {
-        try {
-            if (!PinnedTrust.pin(connection.peerCertificates().getFirst().getPublicKey())
-                    .equals(roster.member(validator).tlsPin())) {
-                throw new SSLPeerUnverifiedException("another validator answered at this address");
+    /** Starts TLS once the socket is open, and stays to close the connection at any error. */
+    private final class Handshake extends ChannelInboundHandlerAdapter {
+        final CompletableFuture<Channel> done = new CompletableFuture<>();
+        private final Roster.Member member;
+
+        Handshake(Roster.Member member) {
+            this.member = member;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            SslHandler handler = tls.newHandler(context.alloc());
+            var _ = handler.handshakeFuture().addListener(shaken -> {
+                if (shaken.isSuccess()) {
+                    accept(context, handler);
+                } else {
+                    exceptionCaught(context, shaken.cause());
+                }
+            });
+            context.pipeline().addFirst(handler);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            done.completeExceptionally(
+                    cause instanceof ClosedChannelException ? new IOException("it closed the connection") : cause);
+            var _ = context.close();
+        }
+
+        /** The handshake passes any member's key, and one member must not be counted as several. */
+        private void accept(ChannelHandlerContext context, SslHandler handler) throws SSLPeerUnverifiedException {
+            var key = handler.engine().getSession().getPeerCertificates()[0].getPublicKey();
+            if (!PinnedTrust.pin(key).equals(member.tlsPin())) {
+                exceptionCaught(context, new SSLPeerUnverifiedException("another validator answered at this address"));
+            } else if (!Frames.PROTOCOL.equals(handler.applicationProtocol())) {
+                exceptionCaught(context, new ProtocolException("it runs an older release than this client"));
+            } else {
+                done.complete(context.channel());
             }
-            return Future.succeededFuture(connection);
-        } catch (SSLPeerUnverifiedException e) {
-            return connection.close().transform(_ -> Future.failedFuture(e));
         }
     }
 }

@@ -14,9 +14,9 @@ public record Identity(Cluster cluster, String account, SigningKey key) {
 
     /** No bid waits for this, and a connection on which it fails works all the same. */
     void proveOn(Link link) {
-        link.call(Call.get(Urls.CONNECTION))
-                .map(reply -> reply.as(AccountProof.Challenge.class))
-                .map(challenge -> AccountProof.sign(cluster, link.validator(), challenge, account, key))
-                .compose(proof -> link.call(Call.post(Urls.CONNECTION, Wire.encode(proof))));
+        var _ = link.call(Call.get(Urls.CONNECTION))
+                .thenApply(reply -> reply.as(AccountProof.Challenge.class))
+                .thenApply(challenge -> AccountProof.sign(cluster, link.validator(), challenge, account, key))
+                .thenCompose(proof -> link.call(Call.post(Urls.CONNECTION, Wire.encode(proof))));
     }
 }

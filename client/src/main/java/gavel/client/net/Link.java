@@ -2,162 +2,212 @@ package gavel.client.net;
 
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
-import gavel.protocol.api.Urls;
-import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientConnection;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.RequestOptions;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One connection to one process, from its dialling to its end. It belongs to one {@link Loop}. */
+/** One connection to one process, from its dialling to its end. It speaks {@link Frames}, and belongs to one {@link Loop}. */
 public final class Link {
     /** Longer than any honest validator holds a request. */
     private static final long WATCH_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LONGEST_WAIT_MS + 5_000);
 
-    private static final int PING_BYTES = 8;
-    private static final int MAX_REPLY_BYTES = 64 << 20;
-    private static final CharSequence WIRE = HttpHeaders.createOptimized(Urls.WIRE_TYPE);
-    private static final CharSequence NOTICE = HttpHeaders.createOptimized(Urls.NOTICE_HEADER);
+    private static final Call PING = Call.get(Frames.PING);
+
+    private record Request(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {}
 
     private final Links links;
     private final int validator;
-    private final Future<HttpClientConnection> connection;
+    private final CompletableFuture<Channel> dialling;
+    private final Queue<Request> unsent = new ArrayDeque<>(1);
+    private final Map<Integer, Request> unanswered = new HashMap<>(2);
+    private @Nullable Channel channel;
+    private @Nullable Throwable ended;
     private Timer watch = Timer.NONE;
-    private int callsInFlight;
+    private int lastId;
+    private boolean writeDue;
     private boolean stirred;
-    private boolean ended;
 
-    Link(Links links, int validator, Future<HttpClientConnection> connection) {
+    Link(Links links, int validator, CompletableFuture<Channel> dialling) {
         this.links = links;
         this.validator = validator;
-        this.connection = connection;
+        this.dialling = dialling;
     }
 
     public int validator() {
         return validator;
     }
 
+    /** Whether the dialling succeeded, even if the connection has ended since. */
     public boolean isOpen() {
-        return connection.succeeded();
+        return channel != null;
     }
 
-    /** Fails if the connection does. */
-    public Future<Reply> call(Call call) {
-        return call(call, Optional.empty());
+    /** Completes on the loop, and fails if the connection does. */
+    public CompletableFuture<Reply> call(Call call) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        submit(call, () -> {}, reply::complete, reply::completeExceptionally);
+        return reply;
     }
 
-    /** The same for entries. {@code notice} runs if the validator sends its reply's head ahead of the body. */
-    public Future<Reply> submit(Call call, Runnable notice) {
-        return call(call, Optional.of(notice));
-    }
-
-    private Future<Reply> call(Call call, Optional<Runnable> notice) {
-        stirred |= callsInFlight++ == 0;
+    /** The same with callbacks, none of which runs before this has returned. Only entries get a notice. */
+    public void submit(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
+        Throwable cause = ended;
+        if (cause != null) {
+            links.loop().execute(() -> onFailure.accept(cause));
+            return;
+        }
+        stirred |= isIdle();
+        unsent.add(new Request(call, onNotice, onReply, onFailure));
         watchSoon();
-        RequestOptions options = new RequestOptions()
-                .setMethod(call.body().isPresent() ? HttpMethod.POST : HttpMethod.GET)
-                .setURI(call.path());
-        return connection
-                .compose(open -> open.request(options))
-                .compose(request -> send(request, call, notice))
-                .andThen(_ -> {
-                    callsInFlight--;
-                    stirred = true;
-                });
+        writeSoon();
     }
 
     void ping() {
-        connection
-                .compose(open -> open.ping(Buffer.buffer(new byte[PING_BYTES])))
-                .onSuccess(_ -> links.ponged(this));
+        submit(PING, () -> {}, _ -> links.ponged(this), _ -> {});
     }
 
     /** Completes once the dialling has ended, either way. */
-    Future<?> tried() {
-        return connection.otherwiseEmpty();
+    CompletableFuture<?> tried() {
+        return dialling.handleAsync((_, _) -> this, links.loop());
     }
 
     void start() {
-        connection.onComplete(dialled -> {
-            if (dialled.succeeded()) {
-                // A reset is an ordinary end here, and the close that follows reports it.
-                dialled.result().exceptionHandler(_ -> {}).closeHandler(_ -> end());
-                links.opened(this);
+        var _ = dialling.whenComplete((opened, failure) -> {
+            if (failure != null) {
+                links.loop().execute(() -> end(failure));
+            } else if (ended != null) {
+                var _ = opened.close();
             } else {
-                links.loop().execute(this::end);
+                channel = opened;
+                opened.pipeline().addLast(new Replies());
+                writeSoon();
+                Loop.run(() -> links.opened(this));
             }
         });
     }
 
     void close() {
-        end();
-        connection.onSuccess(HttpClientConnection::close);
+        end(new IOException("the connection was closed"));
     }
 
-    private Future<Reply> send(HttpClientRequest request, Call call, Optional<Runnable> notice) {
-        request.exceptionHandler(_ -> {}).putHeader(HttpHeaders.ACCEPT, WIRE);
-        call.authorization().ifPresent(header -> request.putHeader(HttpHeaders.AUTHORIZATION, header));
-        notice.ifPresent(_ -> request.putHeader(NOTICE, "1"));
-        return call.body()
-                .map(body -> request.putHeader(HttpHeaders.CONTENT_TYPE, WIRE).send(Buffer.buffer(body)))
-                .orElseGet(request::send)
-                .compose(response -> {
-                    if (response.headers().contains(NOTICE)) {
-                        notice.ifPresent(Runnable::run);
-                    }
-                    return read(response);
-                });
+    private boolean isIdle() {
+        return unsent.isEmpty() && unanswered.isEmpty();
     }
 
-    private Future<Reply> read(HttpClientResponse response) {
-        Promise<Reply> reply = Promise.promise();
-        Buffer body = Buffer.buffer();
-        response.exceptionHandler(reply::tryFail)
-                .handler(part -> {
-                    if (body.length() + part.length() <= MAX_REPLY_BYTES) {
-                        body.appendBuffer(part);
-                    } else if (reply.tryFail("a reply of more than " + MAX_REPLY_BYTES + " bytes")) {
-                        close();
-                    }
-                })
-                .endHandler(_ -> reply.tryComplete(new Reply(
-                        response.statusCode(),
-                        body.getBytes(),
-                        response.headers().contains(Urls.WITHOUT_QUORUM_HEADER))));
-        return reply.future();
+    /** Requests that are made together then share a packet. */
+    private void writeSoon() {
+        if (!writeDue && channel != null && !unsent.isEmpty()) {
+            writeDue = true;
+            links.loop().execute(this::write);
+        }
+    }
+
+    private void write() {
+        writeDue = false;
+        Channel open = Objects.requireNonNull(channel);
+        while (!unsent.isEmpty() && unanswered.size() < Frames.MOST_UNANSWERED) {
+            Request request = unsent.remove();
+            unanswered.put(++lastId, request);
+            Call call = request.call();
+            int bodyBytes = call.body().map(body -> body.length).orElse(Frames.NO_BODY);
+            byte[] head = new Frames.RequestHead(lastId, bodyBytes, call.path(), call.authorization()).bytes();
+            ByteBuf frame = open.alloc().ioBuffer(head.length + Math.max(0, bodyBytes));
+            frame.writeBytes(head);
+            call.body().ifPresent(frame::writeBytes);
+            var _ = open.write(frame);
+        }
+        open.flush();
+    }
+
+    private void received(Frames.ReplyHead head, byte[] body) {
+        boolean notice = head.status() == Frames.NOTICE;
+        Request request = unanswered.get(head.id());
+        if (request == null) {
+            end(new ProtocolException("it answered what was not asked"));
+        } else if (notice) {
+            // A second notice must not make a validator look alive again.
+            unanswered.put(head.id(), new Request(request.call(), () -> {}, request.onReply(), request.onFailure()));
+            request.onNotice().run();
+        } else {
+            unanswered.remove(head.id());
+            stirred = true;
+            writeSoon();
+            request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));
+        }
     }
 
     private void watchSoon() {
-        if (watch.equals(Timer.NONE) && !ended) {
+        if (watch.equals(Timer.NONE)) {
             watch = links.loop().after(WATCH_NS, this::watch);
         }
     }
 
-    /**
-     * Ends a connection that answers nothing. Single requests are never cancelled: servers
-     * take many resets for an attack.
-     */
+    /** Ends a connection that answers nothing. */
     private void watch() {
         watch = Timer.NONE;
-        if (stirred) {
+        if (!isIdle() && stirred) {
             stirred = false;
             watchSoon();
-        } else if (callsInFlight > 0) {
-            close();
+        } else if (!isIdle()) {
+            end(new IOException("it answers nothing"));
         }
     }
 
-    private void end() {
-        if (!ended) {
-            ended = true;
-            watch.cancel();
-            links.forget(this);
+    private void end(Throwable cause) {
+        if (ended != null) {
+            return;
+        }
+        ended = cause;
+        watch.cancel();
+        List<Request> lost = new ArrayList<>(unanswered.values());
+        lost.addAll(unsent);
+        unanswered.clear();
+        unsent.clear();
+        lost.forEach(request -> links.loop().execute(() -> request.onFailure().accept(cause)));
+        if (channel != null) {
+            var _ = channel.close();
+        }
+        links.forget(this);
+    }
+
+    private final class Replies extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
+            if (ended != null) {
+                in.skipBytes(in.readableBytes());
+                return;
+            }
+            Optional<Frames.ReplyHead> head = Frames.ReplyHead.read(in);
+            if (head.isPresent()) {
+                byte[] body = new byte[head.get().bodyBytes()];
+                in.readBytes(body);
+                Loop.run(() -> received(head.get(), body));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+            end(Objects.requireNonNullElse(error.getCause(), error));
+        }
+
+        @Override
+        public void channelUnregistered(ChannelHandlerContext context) {
+            close();
         }
     }
 }

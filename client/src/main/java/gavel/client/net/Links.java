@@ -6,12 +6,13 @@ import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
 import gavel.client.policy.Upkeep;
 import gavel.protocol.Cluster;
-import io.vertx.core.Future;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -60,9 +61,9 @@ public final class Links implements Transport {
     }
 
     /** Opens the standing connections, and from now on replaces those that end. Completes once each was tried. */
-    public Future<Void> keepOpen() {
+    public CompletableFuture<Void> keepOpen() {
         upkeep.keepOpen();
-        return Future.join(links.values().stream().map(Link::tried).toList()).mapEmpty();
+        return CompletableFuture.allOf(links.values().stream().map(Link::tried).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Has spare connections open by the time of an auction's close. */
@@ -115,7 +116,9 @@ public final class Links implements Transport {
         Link link = new Link(
                 this,
                 validator,
-                isClosed() ? Future.failedFuture("the client is closed") : dialer.dial(validator, shard));
+                isClosed()
+                        ? CompletableFuture.failedFuture(new IOException("the client is closed"))
+                        : dialer.dial(validator, shard, loop));
         links.put(validator, link);
         link.start();
         upkeep.start();

@@ -1,18 +1,17 @@
 package gavel.client.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.json.DecodeException;
-import io.vertx.core.json.JsonObject;
 
 /**
- * One validator's HTTP response, unchecked.
+ * One validator's reply, unchecked.
  *
  * @param withoutQuorum whether the validator says that it may lack the latest orders
  */
 public record Reply(int status, byte[] body, boolean withoutQuorum) {
-    private static final int MAX_DETAIL_LENGTH = 300;
+    private static final int MAX_DETAIL_BYTES = 300;
 
     public boolean ok() {
         return status == 200;
@@ -48,14 +47,7 @@ public record Reply(int status, byte[] body, boolean withoutQuorum) {
 
     /** The detail of an error, cut short and safe to print on a terminal. */
     public String problem() {
-        try {
-            if (new JsonObject(Buffer.buffer(body)).getValue("detail") instanceof String detail) {
-                return detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH))
-                        .replaceAll("\\p{C}", "?");
-            }
-            return "HTTP status " + status;
-        } catch (DecodeException e) {
-            return "HTTP status " + status;
-        }
+        String detail = status < 400 ? "" : new String(body, 0, Math.min(body.length, MAX_DETAIL_BYTES), UTF_8);
+        return detail.isEmpty() ? "HTTP status " + status : detail.replaceAll("\\p{C}", "?");
     }
 }

@@ -13,7 +13,6 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Order;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import io.vertx.core.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -89,10 +88,9 @@ final class AccountRoutes {
 
     /** Runs {@code step} on the core's thread, with the key that the reader has shown it holds. */
     private void withPass(Request request, Consumer<VerifyingKey> step) {
-        String header = request.http().request().getHeader(HttpHeaders.AUTHORIZATION);
-        if (header == null) {
-            throw new Problem(Problem.Kind.UNAUTHORIZED, "there is no Authorization header");
-        }
+        String header = request.incoming()
+                .authorization()
+                .orElseThrow(() -> new Problem(Problem.Kind.UNAUTHORIZED, "there is no Authorization header"));
         Pass pass = Request.parse("the Authorization header", () -> Pass.parse(header));
         Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
         backend.slowly(request, () -> {

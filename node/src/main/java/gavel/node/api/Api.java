@@ -1,8 +1,9 @@
 package gavel.node.api;
 
 import gavel.core.Validator;
+import gavel.node.net.HttpIncoming;
+import gavel.node.net.Incoming;
 import gavel.protocol.api.Urls;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -10,26 +11,31 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Predicate;
 
 /** Version 1 of the API for one process. Make it before the validator starts, and mount it on each event loop. */
 public final class Api implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Api.class);
     private static final String AUCTION = Urls.auction(":auction");
 
-    private static final Buffer DESCRIPTION = Buffer.buffer(description());
-
-    record Route(HttpMethod method, String path, Consumer<Request> handler) {}
+    private static final Incoming.SharedBody DESCRIPTION = new Incoming.SharedBody(description());
 
     private final Backend backend;
     private final List<Route> routes;
+    private final Predicate<Incoming> filter;
 
-    /** @param core the validator's thread */
-    public Api(Validator validator, Executor core) {
+    /**
+     * Makes the routes.
+     *
+     * @param core the validator's thread
+     * @param filter says whether a route is to see a request. Rehearsals put their faults there
+     */
+    public Api(Validator validator, Executor core, Predicate<Incoming> filter) {
+        this.filter = filter;
         this.backend = new Backend(validator, core);
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend);
         BidRoutes bids = new BidRoutes(backend);
@@ -74,18 +80,28 @@ public final class Api implements AutoCloseable {
 
     public void mount(Router router) {
         for (Route route : routes) {
-            router.route(route.method(), route.path()).handler(http -> {
-                Request request = new Request(http);
-                request.guard(() -> route.handler().accept(request));
-            });
+            router.route(route.method(), route.path())
+                    .handler(http -> start(route, new Request(new HttpIncoming(http), http.pathParams())));
         }
-        router.errorHandler(400, http -> fail(http, Problem.Kind.MALFORMED, "the address is malformed"));
-        router.errorHandler(404, http -> fail(http, Problem.Kind.NOT_FOUND, "see /v1/openapi.yaml for the addresses"));
-        router.errorHandler(405, http -> fail(http, Problem.Kind.WRONG_METHOD, "see /v1/openapi.yaml for the methods"));
-        router.errorHandler(500, http -> {
-            LOG.error("a request failed", http.failure());
-            fail(http, Problem.Kind.BUG, "its log has the cause");
-        });
+        router.errorHandler(400, http -> fail(http, new Problem(Problem.Kind.MALFORMED, "the address is malformed")));
+        router.errorHandler(404, http -> fail(http, unknownAddress()));
+        router.errorHandler(
+                405,
+                http -> fail(http, new Problem(Problem.Kind.WRONG_METHOD, "see /v1/openapi.yaml for the methods")));
+        router.errorHandler(500, http -> fail(http, Request.logged(http.failure())));
+    }
+
+    /** Routes a request that has come in a frame. */
+    public void handle(Incoming incoming) {
+        HttpMethod method = incoming.isPost() ? HttpMethod.POST : HttpMethod.GET;
+        for (Route route : routes) {
+            Optional<Map<String, String>> parameters = route.match(method, incoming.address());
+            if (parameters.isPresent()) {
+                start(route, new Request(incoming, parameters.get()));
+                return;
+            }
+        }
+        new Request(incoming, Map.of()).failNow(unknownAddress());
     }
 
     List<Route> routes() {
@@ -97,6 +113,12 @@ public final class Api implements AutoCloseable {
         backend.close();
     }
 
+    private void start(Route route, Request request) {
+        if (filter.test(request.incoming())) {
+            request.survive(() -> route.handler().accept(request));
+        }
+    }
+
     private static byte[] description() {
         try (InputStream in = Objects.requireNonNull(Api.class.getResourceAsStream("openapi.yaml"))) {
             return in.readAllBytes();
@@ -106,8 +128,12 @@ public final class Api implements AutoCloseable {
     }
 
     /** The router sends its own plain text if an error handler returns without having replied. */
-    private static void fail(RoutingContext http, Problem.Kind kind, String detail) {
-        new Request(http).failNow(new Problem(kind, detail));
+    private static void fail(RoutingContext http, Problem problem) {
+        new Request(new HttpIncoming(http), Map.of()).failNow(problem);
+    }
+
+    private static Problem unknownAddress() {
+        return new Problem(Problem.Kind.NOT_FOUND, "see /v1/openapi.yaml for the addresses");
     }
 
     private static Route get(String path, Consumer<Request> handler) {

@@ -154,16 +154,7 @@ final class Backend implements AutoCloseable {
     }
 
     private static void run(FairQueue readers, Request request, Runnable step) {
-        request.on(readers, () -> survive(request, step));
-    }
-
-    /** On a reader's thread, a bug fails its own request and nothing else. */
-    static void survive(Request request, Runnable step) {
-        try {
-            request.guard(step);
-        } catch (RuntimeException bug) {
-            request.onLoop(() -> request.http().fail(bug));
-        }
+        request.on(readers, () -> request.survive(step));
     }
 
     private FairQueue readers(String name, int threads, int niceness) {

@@ -49,7 +49,7 @@ final class BidRoutes {
                     () -> backend.validator()
                             .submit(auction, entries, sender, answers -> answer(request, entries, answers)));
             if (queued) {
-                request.notice();
+                request.incoming().notice();
             }
         });
     }

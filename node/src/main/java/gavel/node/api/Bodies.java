@@ -1,6 +1,7 @@
 package gavel.node.api;
 
-import io.vertx.core.buffer.Buffer;
+import gavel.node.net.Incoming;
+import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -32,16 +33,7 @@ final class Bodies {
 
     /** Call it before the route leaves its event loop, where {@code then} runs too. */
     void read(Request request, Consumer<byte[]> then) {
-        Reading reading = new Reading(request);
-        request.http()
-                .request()
-                .handler(reading::add)
-                .exceptionHandler(_ -> reading.stop())
-                .endHandler(_ -> {
-                    if (reading.stop()) {
-                        request.guard(() -> then.accept(reading.body.getBytes()));
-                    }
-                });
+        request.incoming().readBody(new Reading(request, then));
     }
 
     private synchronized void charge(Reading reading, int bytes) {
@@ -58,26 +50,29 @@ final class Bodies {
         chargedBytes -= Objects.requireNonNullElse(charges.remove(reading), 0);
     }
 
-    private final class Reading {
+    private final class Reading implements Incoming.BodyReader {
         private final Request request;
-        private Buffer body = Buffer.buffer();
+        private final Consumer<byte[]> then;
+        private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         private Runnable cancelDeadline = () -> {};
         private int charged;
         private boolean stopped;
 
-        Reading(Request request) {
+        Reading(Request request, Consumer<byte[]> then) {
+            this.then = then;
             this.request = request;
         }
 
-        void add(Buffer part) {
+        @Override
+        public void add(byte[] part) {
             if (stopped) {
                 return;
             }
-            int size = body.length() + part.length();
+            int size = body.size() + part.length;
             if (size > mostBytes) {
                 refuse(Problem.Kind.TOO_LARGE, limit);
             } else if (size <= SMALL_BYTES) {
-                body.appendBuffer(part);
+                body.writeBytes(part);
             } else {
                 charge(this, size - charged);
                 if (charged == 0) {
@@ -85,12 +80,24 @@ final class Bodies {
                             DEADLINE_MS, () -> refuse(Problem.Kind.TOO_SLOW, "a body must arrive within 30 seconds"));
                 }
                 charged = size;
-                body.appendBuffer(part);
+                body.writeBytes(part);
             }
         }
 
+        @Override
+        public void end() {
+            if (stop()) {
+                request.survive(() -> then.accept(body.toByteArray()));
+            }
+        }
+
+        @Override
+        public void abandon() {
+            stop();
+        }
+
         /** Returns whether it was still reading. */
-        boolean stop() {
+        private boolean stop() {
             if (stopped) {
                 return false;
             }
@@ -105,7 +112,7 @@ final class Bodies {
         private void refuse(Problem.Kind kind, String detail) {
             if (stop()) {
                 // The request may stay open for long, and its bytes are no longer in the budget.
-                body = Buffer.buffer(0);
+                body = new ByteArrayOutputStream(0);
                 request.fail(new Problem(kind, detail));
             }
         }

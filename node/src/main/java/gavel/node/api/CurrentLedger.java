@@ -1,7 +1,5 @@
 package gavel.node.api;
 
-import gavel.protocol.api.Urls;
-import io.vertx.core.http.HttpServerResponse;
 import java.util.function.BooleanSupplier;
 
 /** Keeps a route from answering out of a ledger that lacks an order which someone has seen confirmed. */
@@ -19,8 +17,7 @@ final class CurrentLedger {
                     switch (freshness) {
                         case CURRENT -> request.guard(step);
                         case WITHOUT_QUORUM -> {
-                            request.onLoop(
-                                    () -> markWithoutQuorum(request.http().response()));
+                            request.incoming().markWithoutQuorum();
                             request.guard(step);
                         }
                         case BEHIND ->
@@ -33,11 +30,5 @@ final class CurrentLedger {
     /** The same, but also waits until {@code condition} holds there, or the wait is over. */
     static void readWhen(Backend backend, Request request, BooleanSupplier condition, int waitMs, Runnable step) {
         read(backend, request, () -> backend.onCoreWhen(request, condition, waitMs, step));
-    }
-
-    private static void markWithoutQuorum(HttpServerResponse response) {
-        if (!response.headWritten()) {
-            response.putHeader(Urls.WITHOUT_QUORUM_HEADER, "true");
-        }
     }
 }

@@ -1,7 +1,7 @@
 package gavel.node.api;
 
+import gavel.node.net.Incoming.SharedBody;
 import gavel.wire.Digest;
-import io.vertx.core.buffer.Buffer;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -12,13 +12,13 @@ final class EncodedReplies {
 
     private record Key(Digest auction, boolean wire) {}
 
-    private final LinkedHashMap<Key, Buffer> recent = new LinkedHashMap<>(KEPT, 1, true);
+    private final LinkedHashMap<Key, SharedBody> recent = new LinkedHashMap<>(KEPT, 1, true);
 
     /** Returns false, and sends nothing, if there is no value. */
     synchronized boolean reply(Request request, Digest auction, Supplier<Optional<?>> value) {
         Key key = new Key(auction, request.wantsWire());
-        Optional<Buffer> body = Optional.ofNullable(recent.get(key))
-                .or(() -> value.get().map(request::encode).map(Buffer::buffer));
+        Optional<SharedBody> body = Optional.ofNullable(recent.get(key))
+                .or(() -> value.get().map(request::encode).map(SharedBody::new));
         body.ifPresent(encoded -> {
             recent.put(key, encoded);
             request.replyShared(encoded);

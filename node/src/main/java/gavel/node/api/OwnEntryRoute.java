@@ -66,7 +66,7 @@ final class OwnEntryRoute {
     }
 
     private void onThread(Request request, int bytes, Runnable step) {
-        request.on(thread, bytes, () -> Backend.survive(request, step));
+        request.on(thread, bytes, () -> request.survive(step));
     }
 
     private Asked check(Digest auction, byte[] body) {

@@ -5,8 +5,6 @@ import java.util.Locale;
 
 /** Ends a request with an RFC 9457 error. Clients compare details across validators, so a detail names no process. */
 final class Problem extends RuntimeException {
-    static final String MEDIA_TYPE = "application/problem+json";
-
     private static final long serialVersionUID = 1;
 
     enum Kind {

@@ -2,45 +2,38 @@ package gavel.node.api;
 
 import gavel.node.net.Caller;
 import gavel.node.net.FairQueue;
-import gavel.node.net.Unread;
+import gavel.node.net.Incoming;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import io.vertx.core.Context;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.ext.web.RoutingContext;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One HTTP request. Read its parameters on its event loop, where its route starts; reply from any thread. Only the
+ * One request. Read its parameters on its event loop, where its route starts; reply from any thread. Only the
  * first reply counts.
  */
 final class Request {
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,10}");
-    private static final CharSequence WIRE = HttpHeaders.createOptimized(Urls.WIRE_TYPE);
-    private static final CharSequence NOTICE = HttpHeaders.createOptimized(Urls.NOTICE_HEADER);
-    private static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+    private static final Logger LOG = LoggerFactory.getLogger(Request.class);
 
-    private final RoutingContext http;
-    private final Context loop;
-    private final Optional<Caller> caller;
-    private final boolean wantsWire;
+    private final Incoming incoming;
+    private final Map<String, String> pathParameters;
 
-    Request(RoutingContext http) {
-        this.http = http;
-        this.caller = Caller.of(http);
-        this.loop = http.vertx().getOrCreateContext();
-        this.wantsWire = Accept.prefersWire(http);
+    Request(Incoming incoming, Map<String, String> pathParameters) {
+        this.incoming = incoming;
+        this.pathParameters = pathParameters;
     }
 
     /** Runs a parser, whose IllegalArgumentException is the client's fault. */
@@ -52,21 +45,20 @@ final class Request {
         }
     }
 
-    RoutingContext http() {
-        return http;
+    Incoming incoming() {
+        return incoming;
     }
 
-    /** A route starts only while its connection is open, so every route's request has one. */
     Caller caller() {
-        return caller.orElseThrow();
+        return incoming.caller();
     }
 
     boolean wantsWire() {
-        return wantsWire;
+        return incoming.wantsWire();
     }
 
     String path(String name) {
-        return Objects.requireNonNull(http.pathParam(name));
+        return Objects.requireNonNull(pathParameters.get(name));
     }
 
     Digest auction() {
@@ -75,9 +67,7 @@ final class Request {
 
     /** A parameter of the path, or else of the query. */
     Optional<String> text(String name) {
-        return Optional.ofNullable(http.pathParam(name))
-                .or(() -> parse(
-                        "the query", () -> Optional.ofNullable(http.request().getParam(name))));
+        return Optional.ofNullable(pathParameters.get(name)).or(() -> parse("the query", () -> query(name)));
     }
 
     /** A whole number from 0 to {@code most}. */
@@ -114,7 +104,16 @@ final class Request {
         }
     }
 
-    /** The same in this connection's turn on another thread, unless the client has gone by then. */
+    /** The same where a bug must fail its own request and nothing else. */
+    void survive(Runnable step) {
+        try {
+            guard(step);
+        } catch (RuntimeException bug) {
+            fail(logged(bug));
+        }
+    }
+
+    /** Guards {@code step} in this connection's turn on another thread, unless the client has gone by then. */
     void on(FairQueue queue, Runnable step) {
         on(queue, 1, step);
     }
@@ -131,54 +130,35 @@ final class Request {
     }
 
     void onLoop(Runnable step) {
-        loop.runOnContext(_ -> guard(step));
+        incoming.execute(() -> survive(step));
     }
 
     /** Runs {@code step} on the request's loop after a wait. Returns what cancels it. */
     Runnable after(long delayMs, Runnable step) {
-        Vertx vertx = http.vertx();
-        long timer = vertx.setTimer(Math.max(1, delayMs), _ -> onLoop(step));
-        return () -> vertx.cancelTimer(timer);
+        return incoming.after(delayMs, () -> survive(step));
     }
 
     byte[] encode(Object value) {
-        return wantsWire ? Wire.encode(value) : Json.encode(value);
+        return wantsWire() ? Wire.encode(value) : Json.encode(value);
     }
 
     /** Encodes on the event loop, which suits a small reply from the core's thread. */
     void reply(Object value) {
-        onLoop(() -> end(200, wantsWire ? WIRE : JSON, Buffer.buffer(encode(value))));
-    }
-
-    /** Sends the head of a {@link #reply} ahead of its body, if the client has asked for that. Only on the request's loop. */
-    void notice() {
-        if (http.request().headers().contains(NOTICE) && isOpen()) {
-            http.response()
-                    .setChunked(true)
-                    .putHeader(HttpHeaders.CONTENT_TYPE, wantsWire ? WIRE : JSON)
-                    .putHeader(NOTICE, "1")
-                    .writeHead();
-        }
+        onLoop(() -> incoming.reply(encode(value)));
     }
 
     /** Sends what {@link #encode} made. */
     void replyEncoded(byte[] encoded) {
-        Buffer body = Buffer.buffer(encoded);
-        onLoop(() -> end(200, wantsWire ? WIRE : JSON, body));
+        onLoop(() -> incoming.reply(encoded));
     }
 
-    /** The same for a body that is kept for everybody. It is not copied. */
-    void replyShared(Buffer body) {
-        replyFile(wantsWire ? WIRE : JSON, body);
+    /** The same for a body that is kept for everybody. */
+    void replyShared(Incoming.SharedBody body) {
+        replyFile(wantsWire() ? Urls.WIRE_TYPE : "application/json", body);
     }
 
-    void replyFile(CharSequence type, Buffer body) {
-        onLoop(() -> {
-            if (isOpen()) {
-                http.response().putHeader(HttpHeaders.CONTENT_TYPE, type);
-                Unread.endShared(http, body);
-            }
-        });
+    void replyFile(String mediaType, Incoming.SharedBody body) {
+        onLoop(() -> incoming.reply(mediaType, body));
     }
 
     /** Says that what was asked for does not exist yet. */
@@ -187,26 +167,31 @@ final class Request {
     }
 
     void replyEmpty() {
-        onLoop(() -> {
-            if (isOpen()) {
-                http.response().setStatusCode(204).end();
-            }
-        });
+        replyEncoded(new byte[0]);
     }
 
     void fail(Problem problem) {
-        onLoop(() -> failNow(problem));
+        incoming.execute(() -> failNow(problem));
     }
 
     /** Only on the request's loop. */
     void failNow(Problem problem) {
         Problem.Body body = problem.body();
-        if (isOpen() && body.status() == 503) {
-            http.response().putHeader(HttpHeaders.RETRY_AFTER, "1");
-        } else if (isOpen() && body.status() == 401) {
-            http.response().putHeader("www-authenticate", "Gavel");
-        }
-        end(body.status(), Problem.MEDIA_TYPE, Buffer.buffer(Json.encode(body)));
+        incoming.fail(body.status(), body.detail(), Json.encode(body));
+    }
+
+    static Problem logged(@Nullable Throwable bug) {
+        LOG.error("a request failed", bug);
+        return new Problem(Problem.Kind.BUG, "its log has the cause");
+    }
+
+    /** Names are matched whatever their case. */
+    private Optional<String> query(String name) {
+        return new QueryStringDecoder(incoming.address())
+                .parameters().entrySet().stream()
+                        .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
+                        .map(parameter -> parameter.getValue().getFirst())
+                        .findFirst();
     }
 
     private static int number(String name, String text, int most) {
@@ -214,19 +199,5 @@ final class Request {
             throw new Problem(Problem.Kind.MALFORMED, name + " must be a whole number from 0 to " + most);
         }
         return Integer.parseInt(text);
-    }
-
-    private boolean isOpen() {
-        HttpServerResponse response = http.response();
-        return !response.ended() && !response.closed();
-    }
-
-    private void end(int status, CharSequence type, Buffer body) {
-        if (isOpen()) {
-            if (!http.response().headWritten()) {
-                http.response().setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type);
-            }
-            Unread.end(http, body);
-        }
     }
 }

@@ -3,14 +3,18 @@ package gavel.node.net;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.vertx.ext.web.RoutingContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +27,19 @@ public final class Caller {
     private final Channel channel;
     private final Object address;
     private final ConnectionTable<Caller> table;
+    private volatile EventLoop loop;
+    /** What waits for the end of a move. */
+    private @Nullable List<Runnable> postponed;
+
     private @Nullable Digest challenge;
     private volatile Optional<VerifyingKey> provedKey = Optional.empty();
     private volatile boolean hadReceipt;
 
-    Caller(Channel channel, ConnectionTable<Caller> table) {
+    Caller(Channel channel, EventLoop loop, ConnectionTable<Caller> table) {
         this.channel = channel;
         this.address = network(((InetSocketAddress) channel.remoteAddress()).getAddress());
         this.table = table;
+        this.loop = loop;
     }
 
     /** Who sent a request to an {@link HttpsServer}, unless they have gone. Call it on the request's event loop. */
@@ -85,8 +94,47 @@ public final class Caller {
         return channel;
     }
 
-    /** Closes beneath TLS and HTTP, whose orderly close would wait for a client that may never read its farewell. */
+    /** Runs {@code task} on whichever event loop has the connection by then. After the server's end it does nothing. */
+    void execute(Runnable task) {
+        try {
+            loop.execute(() -> {
+                if (!loop.inEventLoop()) {
+                    execute(task);
+                } else if (postponed != null) {
+                    postponed.add(task);
+                } else {
+                    task.run();
+                }
+            });
+        } catch (RejectedExecutionException _) {
+            // The server has closed.
+        }
+    }
+
+    /** Call it on the connection's loop, with no write under way. {@code then} runs on the other, unless it has closed. */
+    void moveTo(EventLoop other, Runnable then) {
+        List<Runnable> waiting = new ArrayList<>();
+        postponed = waiting;
+        var _ = channel.deregister().addListener(_ -> {
+            postponed = null;
+            if (channel.isOpen()) {
+                var _ = other.register(channel).addListener(_ -> {
+                    if (channel.isOpen()) {
+                        then.run();
+                    }
+                });
+                loop = other;
+            }
+            waiting.forEach(this::execute);
+        });
+    }
+
     void drop() {
+        execute(this::dropNow);
+    }
+
+    /** On the connection's loop. It closes beneath TLS, whose orderly close would wait for a client that may never read. */
+    void dropNow() {
         var tls = channel.pipeline().context(SslHandler.class);
         var _ = Objects.requireNonNullElse(tls, channel).close();
     }

@@ -1,46 +1,64 @@
 package gavel.node.net;
 
+import gavel.client.net.Frames;
+import gavel.client.net.Tls;
+import gavel.node.host.Niceness;
+import io.netty.bootstrap.ServerBootstrapConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
- * What a client's connection goes through before Vert.x knows of it. It has a place in the {@link ConnectionTable} from
- * the moment that it is accepted. Handshakes get an event loop for a short turn at a time, each address in rotation, so
- * a storm of them delays other handshakes and not the clients who are already in.
+ * Lets clients in. One thread of low priority accepts their connections and shakes hands with them, each address in
+ * rotation, so a storm of handshakes delays other handshakes and not the clients who are already in. A connection has a
+ * place in the {@link ConnectionTable} from the moment that it is accepted. After TLS, Vert.x gets it if it speaks HTTP.
  */
-@ChannelHandler.Sharable
-final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
+final class ConnectionAcceptor implements AutoCloseable {
     private static final Duration TURN = Duration.ofNanos(500_000);
     private static final int MOST_REPLIES_PER_WRITE = 64;
+
+    /** The same as share work, so that neither can starve the other. */
+    private static final int NICENESS = 10;
 
     /** Both ends of a connection, which is how Vert.x's public interface tells one from another. */
     private record Ends(SocketAddress remote, SocketAddress local) {}
 
     private final ConnectionTable<Caller> table;
     private final SocketWatcher watcher;
-    private final Map<Ends, Caller> callers = new ConcurrentHashMap<>();
-    private final Map<EventLoop, FairQueue> handshakes = new ConcurrentHashMap<>();
+    private final SslContext tls;
+    private final Function<Caller, ChannelHandler> framed;
+    private final Set<Caller> callers = ConcurrentHashMap.newKeySet();
+    private final Map<Ends, Caller> httpCallers = new ConcurrentHashMap<>();
 
-    ConnectionAcceptor(long maxConnections, SocketWatcher watcher) {
+    /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
+    ConnectionAcceptor(Site site, long maxConnections, Function<Caller, ChannelHandler> framed) {
         this.table = new ConnectionTable<>(maxConnections, Caller::address);
-        this.watcher = watcher;
+        this.watcher = site.watcher();
+        this.framed = framed;
+        this.tls = Tls.context(
+                SslContextBuilder.forServer(site.tls().key(), site.tls().x509()),
+                Frames.PROTOCOL,
+                ApplicationProtocolNames.HTTP_2,
+                ApplicationProtocolNames.HTTP_1_1);
     }
 
     /** A queue whose turns go to {@code runner} only after the loop has next looked at its sockets. It refuses nothing. */
@@ -49,6 +67,26 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
             var _ = loop.schedule(() -> runner.execute(turn), 0, TimeUnit.NANOSECONDS);
         };
         return new FairQueue(later, 1, TURN, Integer.MAX_VALUE);
+    }
+
+    /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
+    ChannelHandler listener(ServerBootstrapConfig http) {
+        EventLoop loop = http.group().next();
+        FairQueue handshakes = turnsOn(loop, Runnable::run);
+        loop.execute(() -> Niceness.raise(NICENESS));
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext listener, Object accepted) {
+                Channel channel = (Channel) accepted;
+                channel.config().setOptions(http.childOptions());
+                Caller caller = new Caller(channel, loop, table);
+                SslHandler handler = tls.newHandler(channel.alloc());
+                var _ = loop.register(channel);
+                watcher.opened(channel, Optional.empty());
+                Handshake.start(caller, handler, handshakes, ready -> serve(caller, handler, http, ready));
+                enter(caller);
+            }
+        };
     }
 
     int connections() {
@@ -61,78 +99,47 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
 
     /** Empty if the connection has closed. */
     Optional<Caller> caller(HttpConnection connection) {
-        return Optional.ofNullable(callers.get(new Ends(connection.remoteAddress(), connection.localAddress())));
+        return Optional.ofNullable(httpCallers.get(new Ends(connection.remoteAddress(), connection.localAddress())));
     }
 
+    /** An event loop that shuts down while busy can leave its channels open, so they are closed by hand before it. */
+    void dropAll() {
+        callers.forEach(Caller::drop);
+    }
+
+    /** Call it once no connection can come. */
     @Override
-    public void channelRead(ChannelHandlerContext listener, Object accepted) {
-        Channel channel = (Channel) accepted;
-        Caller caller = new Caller(channel, table);
-        enter(caller);
-        channel.pipeline().addFirst(new Handshake(caller));
-        watcher.opened(channel, Optional.empty());
-        listener.fireChannelRead(channel);
+    public void close() {
+        ReferenceCountUtil.release(tls);
     }
 
     private void enter(Caller caller) {
-        Channel channel = caller.channel();
-        Ends ends = new Ends(
-                SocketAddress.inetSocketAddress((InetSocketAddress) channel.remoteAddress()),
-                SocketAddress.inetSocketAddress((InetSocketAddress) channel.localAddress()));
-        callers.put(ends, caller);
+        callers.add(caller);
         table.accepted(caller).ifPresent(Caller::drop);
-        var _ = channel.closeFuture().addListener(_ -> {
+        var _ = caller.channel().closeFuture().addListener(_ -> {
             table.remove(caller);
-            callers.remove(ends, caller);
+            callers.remove(caller);
         });
     }
 
-    /** Stands before TLS until the handshake is over, and passes on what arrives only in its turn. */
-    private final class Handshake extends ChannelInboundHandlerAdapter {
-        private final Queue<Object> unread = new ArrayDeque<>(2);
-        private final Caller caller;
-
-        Handshake(Caller caller) {
-            this.caller = caller;
+    private void serve(Caller caller, SslHandler handler, ServerBootstrapConfig http, Runnable ready) {
+        table.shookHands(caller);
+        Channel channel = caller.channel();
+        if (Frames.PROTOCOL.equals(handler.applicationProtocol())) {
+            channel.pipeline().addLast(framed.apply(caller));
+            ready.run();
+            return;
         }
-
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object bytes) {
-            unread.add(bytes);
-            if (unread.size() == 1) {
-                context.channel().config().setAutoRead(false);
-                handshakes
-                        .computeIfAbsent(context.channel().eventLoop(), loop -> turnsOn(loop, Runnable::run))
-                        .offer(caller.address(), 1, () -> step(context));
-            }
-        }
-
-        @Override
-        public void channelReadComplete(ChannelHandlerContext context) {
-            // TLS would ask for more, and the queue would have no bound.
-        }
-
-        private void step(ChannelHandlerContext context) {
-            SslHandler tls = context.pipeline().get(SslHandler.class);
-            if (tls == null || !context.channel().isActive()) {
-                unread.forEach(ReferenceCountUtil::release);
-                return;
-            }
-            context.channel().config().setAutoRead(true);
-            while (!unread.isEmpty()) {
-                context.fireChannelRead(unread.remove());
-            }
-            context.fireChannelReadComplete();
-            if (tls.handshakeFuture().isSuccess() && context.channel().isActive()) {
-                table.shookHands(caller);
-                // A tick answers many requests at once, and those of one connection then share a system call.
-                context.pipeline()
-                        .addAfter(
-                                context.pipeline().context(tls).name(),
-                                null,
-                                new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true))
-                        .remove(this);
-            }
-        }
+        Ends ends = new Ends(
+                SocketAddress.inetSocketAddress((InetSocketAddress) channel.remoteAddress()),
+                SocketAddress.inetSocketAddress((InetSocketAddress) channel.localAddress()));
+        httpCallers.put(ends, caller);
+        var _ = channel.closeFuture().addListener(_ -> httpCallers.remove(ends, caller));
+        caller.moveTo(http.childGroup().next(), () -> {
+            // A tick answers many requests at once, and those of one connection then share a system call.
+            channel.pipeline()
+                    .addLast(new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true), http.childHandler());
+            ready.run();
+        });
     }
 }

@@ -1,6 +1,10 @@
 package gavel.node.net;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import gavel.client.net.Frames;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -8,18 +12,15 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The API's port: HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
+/** The API's port: frames, HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
 public final class HttpsServer implements AutoCloseable {
     /**
      * For each queue of reads. A waiting read holds about 6 KiB. Refusing a flood costs more than letting it wait, since it
@@ -29,7 +30,6 @@ public final class HttpsServer implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().maxMemory() / (96 << 10), 1_024, 50_000);
 
     private static final int MAX_LOOPS = 8;
-    private static final int MAX_STREAMS = 10_000;
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     /** Clients connect in the quiet morning, and must not all have to connect again in the rush. */
@@ -60,13 +60,17 @@ public final class HttpsServer implements AutoCloseable {
     private final ConnectionAcceptor acceptor;
     private final Vertx vertx;
     private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
+    /** For framed connections that are no strangers. Each loop carries some tens of thousands of requests a second. */
+    private final EventLoopGroup knownLoops;
+
+    private volatile Consumer<Incoming> framedRoutes = _ -> {};
 
     public HttpsServer(Site site) {
         this(
                 site,
                 new Bounds(
                         maxConnections(),
-                        Math.max(MAX_STREAMS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED),
+                        Math.max(Frames.MOST_UNANSWERED, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED),
                         Math.max(LEAST_UNREAD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_UNREAD)));
     }
 
@@ -74,9 +78,14 @@ public final class HttpsServer implements AutoCloseable {
         this.site = site;
         this.unfinished = new Quota(bounds.unfinished());
         this.unreadBytes = new Quota(bounds.unreadBytes());
-        this.acceptor = new ConnectionAcceptor(bounds.connections(), site.watcher());
+        this.acceptor = new ConnectionAcceptor(site, bounds.connections(), this::framed);
+        ListeningTransport transport = new ListeningTransport(acceptor::listener);
+        this.knownLoops = new MultiThreadIoEventLoopGroup(
+                Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());
+        // A thread inherits the niceness of the one that starts it.
+        knownLoops.forEach(loop -> loop.execute(() -> {}));
         this.vertx = Vertx.builder()
-                .withTransport(new ListeningTransport(acceptor))
+                .withTransport(transport)
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setWorkerPoolSize(2)
@@ -85,8 +94,9 @@ public final class HttpsServer implements AutoCloseable {
                 .build();
     }
 
-    /** Opens the port. {@code routes} is called once for each event loop. */
-    public void listen(Consumer<Router> routes) throws IOException {
+    /** Opens the port. {@code routes} is called once for each event loop of HTTP, and {@code framed} for each framed request. */
+    public void listen(Consumer<Router> routes, Consumer<Incoming> framed) throws IOException {
+        framedRoutes = framed;
         HttpServerOptions options = options();
         Supplier<Deployable> server = () -> context -> {
             Router router = Router.router(vertx);
@@ -94,7 +104,7 @@ public final class HttpsServer implements AutoCloseable {
             ServerLoop loop = new ServerLoop(context, router, acceptor, unfinished, waitingReads, unreadBytes);
             return vertx.createHttpServer(options)
                     .connectionHandler(loop::admit)
-                    // A client that hangs up or fails its handshake is no news, and could fill the log.
+                    // A client that hangs up is no news, and could fill the log.
                     .exceptionHandler(_ -> {})
                     .requestHandler(loop::handle)
                     .listen();
@@ -123,32 +133,35 @@ public final class HttpsServer implements AutoCloseable {
 
     @Override
     public void close() {
+        acceptor.dropAll();
         vertx.close()
+                .onSuccess(_ -> acceptor.close())
                 .toCompletionStage()
                 .toCompletableFuture()
                 .completeOnTimeout(null, 3, TimeUnit.SECONDS)
                 .join();
+        knownLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
     }
 
+    private FramedConnection framed(Caller caller) {
+        return new FramedConnection(caller, framedRoutes, unreadBytes, knownLoops);
+    }
+
+    /** Vert.x gets each connection with its TLS already done, and tells the versions of HTTP apart by their first bytes. */
     private HttpServerOptions options() {
-        HttpServerOptions options = new HttpServerOptions()
+        return new HttpServerOptions()
                 .setHost(site.listenHost())
                 .setPort(site.endpoint(site.self()).apiPort())
                 .setAcceptBacklog(4096)
-                .setSsl(true)
-                .setUseAlpn(true)
-                .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
-                .setKeyCertOptions(KeyCertOptions.wrap(site.tls().keyManagers()))
                 .setTcpKeepAlive(true)
                 .setIdleTimeout(IDLE_MINUTES)
                 .setIdleTimeoutUnit(TimeUnit.MINUTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setHttp2ConnectionWindowSize(4 * STREAM_WINDOW_BYTES)
                 .setInitialSettings(new Http2Settings()
-                        .setMaxConcurrentStreams(MAX_STREAMS)
+                        .setMaxConcurrentStreams(Frames.MOST_UNANSWERED)
                         .setMaxHeaderListSize(MAX_HEADER_BYTES)
                         .setInitialWindowSize(STREAM_WINDOW_BYTES));
-        return OpenSSLEngineOptions.isAvailable() ? options.setSslEngineOptions(new OpenSSLEngineOptions()) : options;
     }
 
     private static long maxConnections() {

@@ -2,6 +2,7 @@ package gavel.node.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.bootstrap.ServerBootstrapConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandler;
@@ -11,23 +12,24 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.socket.DatagramChannel;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Vert.x's own transport, with a handler on each listening socket. Vert.x has no other way to tell of a connection that
- * is only accepted.
+ * Vert.x's own transport, with a handler on each listening socket. Vert.x has no other way to give up a connection
+ * that is only accepted.
  */
 final class ListeningTransport implements Transport, io.vertx.core.spi.transport.Transport {
     private final io.vertx.core.spi.transport.Transport sockets = (Epoll.isAvailable() ? EPOLL : NIO).implementation();
-    private final ChannelHandler onListener;
+    private final Function<ServerBootstrapConfig, ChannelHandler> onListener;
 
-    ListeningTransport(ChannelHandler onListener) {
+    ListeningTransport(Function<ServerBootstrapConfig, ChannelHandler> onListener) {
         this.onListener = onListener;
     }
 
     @Override
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
-        sockets.configure(config, domainSocket, bootstrap.handler(onListener));
+        sockets.configure(config, domainSocket, bootstrap.handler(onListener.apply(bootstrap.config())));
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Bounds something that clients make the server hold, and that HTTP limits only for each connection. Past the bound the
+ * Bounds something that clients make the server hold, and that their protocols limit only for each connection. Past the bound the
  * connection that has held the most for the longest is closed. An honest client holds little or holds it briefly, so
  * neither one greedy connection nor a crowd of slow ones can keep it out. Safe for any thread.
  */
@@ -34,10 +34,13 @@ final class Quota {
     /** Counts {@code amount} against a connection until {@code release} completes, either way. */
     void hold(Caller caller, long amount, Future<?> release) {
         if (!release.isComplete()) {
-            Optional<Caller> greediest = take(caller, amount);
+            take(caller, amount);
             release.onComplete(_ -> give(caller, amount));
-            greediest.ifPresent(Caller::drop);
         }
+    }
+
+    void take(Caller caller, long amount) {
+        add(caller, amount).ifPresent(Caller::drop);
     }
 
     synchronized void forget(Caller caller) {
@@ -46,7 +49,7 @@ final class Quota {
     }
 
     /** Returns the connection that must go to make room, if one must. */
-    private synchronized Optional<Caller> take(Caller caller, long amount) {
+    private synchronized Optional<Caller> add(Caller caller, long amount) {
         long nowNs = System.nanoTime();
         held.merge(caller, new Holding(amount, nowNs), (before, _) -> before.plus(amount));
         total += amount;
@@ -61,7 +64,7 @@ final class Quota {
         return Optional.of(greediest);
     }
 
-    private synchronized void give(Caller caller, long amount) {
+    synchronized void give(Caller caller, long amount) {
         Holding before = held.remove(caller);
         if (before != null) {
             total -= Math.min(before.amount(), amount);

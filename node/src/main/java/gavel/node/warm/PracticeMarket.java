@@ -18,9 +18,11 @@ import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -55,6 +57,8 @@ final class PracticeMarket implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int POLL_MS = 100;
 
+    private static final int NEWCOMERS = 20;
+    private static final int REQUESTS_PER_NEWCOMER = 20;
     private static final int REQUESTS_PER_MS = 2;
     private static final int SEALED_TOGETHER = 256;
     /** A request goes only when another is answered, and is never hedged or retried, so the machine sets the pace. */
@@ -66,6 +70,7 @@ final class PracticeMarket implements AutoCloseable {
 
     private final Cluster cluster;
     private final Network network;
+    private final HttpTraders overHttp;
     private final Client client;
     private final Exchange exchange;
     private final Runnable giveWay;
@@ -74,6 +79,7 @@ final class PracticeMarket implements AutoCloseable {
     private final List<Sealer.Bidder> bidders = Stream.generate(() -> new Sealer.Bidder(SigningKey.generate(secure), 0))
             .limit(ACCOUNTS)
             .toList();
+    private final Queue<Client> newcomers = new ArrayDeque<>();
     private final AtomicInteger unanswered = new AtomicInteger();
     private final AtomicInteger acknowledged = new AtomicInteger();
 
@@ -81,6 +87,7 @@ final class PracticeMarket implements AutoCloseable {
     PracticeMarket(Cluster cluster, SigningKey exchangeKey, Runnable giveWay) {
         this.cluster = cluster;
         this.network = new Network(cluster);
+        this.overHttp = new HttpTraders(cluster);
         this.client = network.client();
         this.exchange = client.exchange(exchangeKey);
         this.giveWay = giveWay;
@@ -130,6 +137,7 @@ final class PracticeMarket implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+        overHttp.close();
     }
 
     private void hold(String name, int lots, Duration peak, int readings)
@@ -192,13 +200,28 @@ final class PracticeMarket implements AutoCloseable {
                     next = 0;
                 }
                 int end = burst ? sealed.count() : next + 1;
-                send(anyOf(biddings), sealed.slice(next, end));
+                send(auction, anyOf(biddings), sealed.slice(next, end));
                 if (oneIn(50)) {
-                    send(anyOf(biddings), sealed.only(dice.nextInt(end)));
+                    send(auction, anyOf(biddings), sealed.only(dice.nextInt(end)));
+                }
+                if (oneIn(REQUESTS_PER_NEWCOMER)) {
+                    replaceNewcomer();
                 }
                 next = end;
             }
             Thread.sleep(hasRoom() ? 1 : FULL_PAUSE_MS);
+        }
+    }
+
+    /** A handshake and a proof, and later a hanging up. */
+    private void replaceNewcomer() {
+        Client newcomer = network.client(1);
+        int account = dice.nextInt(ACCOUNTS);
+        newcomer.identify("trader-" + account, bidders.get(account).key());
+        var _ = newcomer.connect(0);
+        newcomers.add(newcomer);
+        if (newcomers.size() > NEWCOMERS) {
+            newcomers.remove().close();
         }
     }
 
@@ -220,11 +243,11 @@ final class PracticeMarket implements AutoCloseable {
         return new Entries(bytes);
     }
 
-    private void send(Bidding bidding, Entries entries) {
+    private void send(Digest auction, Bidding bidding, Entries entries) {
         unanswered.incrementAndGet();
         // Bursts all go to one lane, which so fills a chunk early.
         int validator = entries.count() > 1 ? 1 : 1 + dice.nextInt(cluster.size());
-        var _ = bidding.post(validator, entries)
+        var _ = (oneIn(4) ? overHttp.post(validator, auction, entries) : bidding.post(validator, entries))
                 .thenAccept(reply -> {
                     if (reply.answers().getFirst() instanceof Answers.Acknowledged) {
                         acknowledged.incrementAndGet();

@@ -17,6 +17,7 @@ import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
+import gavel.node.net.HttpIncoming;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -323,7 +324,7 @@ class ApiTest {
     void aBadRequestGetsAProblemThatNamesTheCause(String url, byte[] body, int status, String detail) throws Exception {
         HttpResponse<String> reply = call(url, body);
         assertThat(reply.statusCode()).isEqualTo(status);
-        assertThat(reply.headers().firstValue("content-type")).contains(Problem.MEDIA_TYPE);
+        assertThat(reply.headers().firstValue("content-type")).contains(HttpIncoming.PROBLEM_TYPE);
         assertThat(OpenApi.faults("Problem.Body", new JsonObject(reply.body()))).isEmpty();
         assertThat(reply.body()).contains(detail);
     }
@@ -338,7 +339,7 @@ class ApiTest {
                     .write("GET /v1/auctions/50%zz HTTP/1.1\r\nHost: gavel\r\nConnection: close\r\n\r\n"
                             .getBytes(UTF_8));
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-                    .contains("400", Problem.MEDIA_TYPE, "the address is malformed");
+                    .contains("400", HttpIncoming.PROBLEM_TYPE, "the address is malformed");
         }
     }
 

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Peer;
 import gavel.node.LocalRoster;
+import gavel.node.net.HttpIncoming;
 import gavel.node.net.HttpsServer;
 import gavel.node.net.Site;
 import gavel.protocol.file.PinnedTrust;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -32,12 +34,14 @@ class BodiesTest {
         tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
         int port = site.endpoint(site.self()).apiPort();
         try (HttpsServer server = new HttpsServer(site)) {
-            server.listen(router -> router.route().handler(http -> {
-                Request request = new Request(http);
-                bodies.read(request, _ -> request.replyEmpty());
-                // This runs after the rest of what was read with the headers.
-                request.onLoop(begun::incrementAndGet);
-            }));
+            server.listen(
+                    router -> router.route().handler(http -> {
+                        Request request = new Request(new HttpIncoming(http), Map.of());
+                        bodies.read(request, _ -> request.replyEmpty());
+                        // This runs after the rest of what was read with the headers.
+                        request.onLoop(begun::incrementAndGet);
+                    }),
+                    _ -> {});
             try (Socket stalled = tls.getSocketFactory().createSocket(site.listenHost(), port);
                     Socket quick = tls.getSocketFactory().createSocket(site.listenHost(), port)) {
                 post(stalled, BYTES - 1);

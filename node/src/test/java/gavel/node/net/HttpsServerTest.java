@@ -58,24 +58,26 @@ class HttpsServerTest {
         site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
         server = new HttpsServer(
                 site, new HttpsServer.Bounds(MOST_CONNECTIONS, MOST_UNFINISHED, 7L * LARGE.length() / 2));
-        server.listen(router -> router.route().handler(http -> {
-            arrived.incrementAndGet();
-            if (http.request().path().equals("/refused")) {
-                http.response().setStatusCode(404).end();
-            } else if (http.request().path().equals("/prove")) {
-                Caller.of(http).orElseThrow().proved(LocalRoster.EXCHANGE.verifyingKey());
-                http.response().end();
-            } else if (http.request().path().equals("/costly")) {
-                LockSupport.parkNanos(100_000_000);
-                http.response().end();
-            } else if (http.request().path().equals("/large")) {
-                Unread.end(http, LARGE);
-            } else if (http.request().path().equals("/shared")) {
-                Unread.endShared(http, LARGE);
-            } else {
-                http.request().endHandler(_ -> http.response().end());
-            }
-        }));
+        server.listen(
+                router -> router.route().handler(http -> {
+                    arrived.incrementAndGet();
+                    if (http.request().path().equals("/refused")) {
+                        http.response().setStatusCode(404).end();
+                    } else if (http.request().path().equals("/prove")) {
+                        Caller.of(http).orElseThrow().proved(LocalRoster.EXCHANGE.verifyingKey());
+                        http.response().end();
+                    } else if (http.request().path().equals("/costly")) {
+                        LockSupport.parkNanos(100_000_000);
+                        http.response().end();
+                    } else if (http.request().path().equals("/large")) {
+                        Unread.end(http, LARGE);
+                    } else if (http.request().path().equals("/shared")) {
+                        Unread.endShared(http, LARGE);
+                    } else {
+                        http.request().endHandler(_ -> http.response().end());
+                    }
+                }),
+                _ -> {});
         agent = vertx.createHttpClient(new HttpClientOptions()
                 .setProtocolVersion(HttpVersion.HTTP_2)
                 .setSsl(true)

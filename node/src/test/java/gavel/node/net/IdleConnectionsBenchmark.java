@@ -18,7 +18,8 @@ final class IdleConnectionsBenchmark {
         Site site = LocalRoster.create(Path.of(args[0]), 3, 2, 1).site(new Peer(1, 0));
         try (HttpsServer server = new HttpsServer(site)) {
             server.listen(
-                    router -> router.route().handler(http -> http.response().end()));
+                    router -> router.route().handler(http -> http.response().end()),
+                    request -> request.reply(new byte[0]));
             IO.println(site.endpoint(site.self()).apiPort());
             while (IO.readln() != null) {
                 System.gc();

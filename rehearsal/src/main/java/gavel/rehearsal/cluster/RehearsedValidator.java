@@ -74,7 +74,7 @@ public final class RehearsedValidator {
                     host -> wrap(host, self, config),
                     this::hears,
                     sockets,
-                    new Sitting(() -> handicap.lies())::mount);
+                    new Sitting(() -> handicap.lies())::passes);
             node.serveMetrics(config);
             node.warmUp(RehearsedValidator::faultless);
             node.awaitStop();

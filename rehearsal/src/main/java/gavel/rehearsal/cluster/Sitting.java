@@ -1,8 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.protocol.api.Urls;
-import io.vertx.ext.web.Router;
-import io.vertx.ext.web.RoutingContext;
+import gavel.node.net.Incoming;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -15,18 +13,17 @@ record Sitting(Supplier<Set<String>> lies) {
         return lie.equals(QUIETLY) || lie.equals(WITH_NOTICE);
     }
 
-    void mount(Router router) {
-        router.route().handler(this::handle);
-    }
-
-    private void handle(RoutingContext http) {
+    /** Returns whether the validator is to see the request. */
+    boolean passes(Incoming request) {
         Set<String> told = lies.get();
         if (told.isEmpty()
                 || told.stream().noneMatch(Sitting::tells)
-                || !http.normalizedPath().endsWith("/entries")) {
-            http.next();
-        } else if (told.contains(WITH_NOTICE)) {
-            http.response().setChunked(true).putHeader(Urls.NOTICE_HEADER, "1").writeHead();
+                || !request.address().endsWith("/entries")) {
+            return true;
         }
+        if (told.contains(WITH_NOTICE)) {
+            request.notice();
+        }
+        return false;
     }
 }

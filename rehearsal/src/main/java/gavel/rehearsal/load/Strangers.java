@@ -1,12 +1,12 @@
 package gavel.rehearsal.load;
 
-import gavel.client.net.Dialer;
-import gavel.client.net.Loop;
 import gavel.core.Peer;
+import gavel.node.net.HttpDialer;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Urls;
 import gavel.rehearsal.workload.Fault;
 import gavel.wire.Digest;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientConnection;
@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * One load host's part of the faults that clients with no account do. They go only to the rehearsal's own validators,
- * whose keys are pinned. A connection that is closed is dialled again at once.
+ * whose keys are pinned. They speak HTTP/2, which costs a validator most. A connection that is closed is dialled again at once.
  */
 public final class Strangers implements AutoCloseable {
     private static final int READS_DEEP = 100;
@@ -38,7 +38,7 @@ public final class Strangers implements AutoCloseable {
     private final Digest earlier;
     private final int host;
     private final int hosts;
-    private final Dialer dialer;
+    private final HttpDialer dialer;
     private final Map<Target, Throng> throngs = new HashMap<>();
     private final LongAdder opened = new LongAdder();
     private final LongAdder displaced = new LongAdder();
@@ -56,7 +56,8 @@ public final class Strangers implements AutoCloseable {
         this.earlier = earlier;
         this.host = host;
         this.hosts = hosts;
-        this.dialer = new Dialer(cluster, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
+        this.dialer = new HttpDialer(
+                cluster.roster(), Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
     }
 
     /** Does the strangers' faults at their times, and returns after the last. */
@@ -88,7 +89,7 @@ public final class Strangers implements AutoCloseable {
     /** The connections of one kind to one process. They belong to one loop. */
     private final class Throng {
         private final Target target;
-        private final Loop loop = dialer.nextLoop();
+        private final Context loop = dialer.nextLoop();
         private final Set<HttpClientConnection> open = new HashSet<>();
         private long wanted;
         private int dialling;
@@ -98,7 +99,7 @@ public final class Strangers implements AutoCloseable {
         }
 
         void resize(long connections) {
-            loop.execute(() -> {
+            loop.runOnContext(_ -> {
                 wanted = connections;
                 for (HttpClientConnection spare : open.stream().skip(wanted).toList()) {
                     open.remove(spare);
@@ -111,7 +112,7 @@ public final class Strangers implements AutoCloseable {
         private void fill() {
             while (dialling < HANDSHAKES && open.size() + dialling < wanted) {
                 dialling++;
-                dialer.dial(target.peer().validator(), target.peer().shard())
+                dialer.dial(target.peer())
                         .onSuccess(connection -> {
                             dialling--;
                             adopt(connection);
@@ -125,7 +126,6 @@ public final class Strangers implements AutoCloseable {
         }
 
         private void adopt(HttpClientConnection connection) {
-            connection.exceptionHandler(_ -> {});
             if (open.size() >= wanted) {
                 connection.close();
                 return;
@@ -176,7 +176,7 @@ public final class Strangers implements AutoCloseable {
         }
 
         private void later(Duration delay, Runnable action) {
-            var _ = loop.after(delay.toNanos(), action);
+            loop.owner().setTimer(delay.toMillis(), _ -> action.run());
         }
     }
 }

@@ -1,4 +1,4 @@
-package gavel.node.api;
+package gavel.node.net;
 
 import gavel.protocol.api.Urls;
 import io.vertx.ext.web.MIMEHeader;

@@ -1,0 +1,206 @@
+package gavel.node.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.client.net.Frames;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's connection that speaks {@link Frames}. It stays on the strangers' thread until it has proved an account or
+ * had a receipt, and then moves to a thread that carries only such connections.
+ */
+final class FramedConnection extends ByteToMessageDecoder {
+    private static final byte[] NOTHING = {};
+
+    /** One read in a turn, so that no connection holds the thread. */
+    private static final RecvByteBufAllocator READS =
+            new AdaptiveRecvByteBufAllocator(512, 1024, 32 << 10).maxMessagesPerRead(1);
+
+    private final Caller caller;
+    private final Consumer<Incoming> routes;
+    private final ReplyQueue replies;
+    private @Nullable EventLoopGroup knownLoops;
+
+    /** The request whose body is arriving. */
+    private @Nullable Request arriving;
+
+    private int bytesToCome;
+    private int unanswered;
+
+    FramedConnection(Caller caller, Consumer<Incoming> routes, Quota unreadBytes, EventLoopGroup knownLoops) {
+        this.caller = caller;
+        this.routes = routes;
+        this.replies = new ReplyQueue(caller, unreadBytes, this::moveIfKnown);
+        this.knownLoops = knownLoops;
+        caller.channel().config().setRecvByteBufAllocator(READS);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
+        if (!caller.isOpen()) {
+            in.skipBytes(in.readableBytes());
+            return;
+        }
+        if (arriving == null) {
+            Frames.RequestHead.read(in).ifPresent(this::begin);
+        }
+        Request request = arriving;
+        if (request != null) {
+            byte[] part = new byte[Math.min(bytesToCome, in.readableBytes())];
+            in.readBytes(part);
+            bytesToCome -= part.length;
+            arriving = bytesToCome == 0 ? null : request;
+            request.add(part, bytesToCome == 0);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        replies.writeSoon();
+    }
+
+    /** A client that hangs up or talks nonsense is no news, and could fill the log. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        caller.dropNow();
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        replies.discard();
+        if (arriving != null && arriving.reader != null) {
+            arriving.reader.abandon();
+        }
+    }
+
+    private void begin(Frames.RequestHead head) {
+        if (++unanswered > Frames.MOST_UNANSWERED) {
+            caller.dropNow();
+            return;
+        }
+        Request request = new Request(head);
+        arriving = request;
+        bytesToCome = Math.max(0, head.bodyBytes());
+        if (head.path().equals(Frames.PING)) {
+            request.reply(NOTHING);
+        } else {
+            routes.accept(request);
+        }
+    }
+
+    private void moveIfKnown() {
+        if (knownLoops != null && !caller.isUnknown()) {
+            caller.moveTo(knownLoops.next(), () -> {});
+            knownLoops = null;
+        }
+    }
+
+    private final class Request implements Incoming {
+        private final Frames.RequestHead head;
+        private @Nullable BodyReader reader;
+        private volatile boolean withoutQuorum;
+        private boolean answered;
+
+        Request(Frames.RequestHead head) {
+            this.head = head;
+        }
+
+        void add(byte[] part, boolean last) {
+            if (reader != null) {
+                reader.add(part);
+                if (last) {
+                    reader.end();
+                }
+            }
+        }
+
+        @Override
+        public Caller caller() {
+            return caller;
+        }
+
+        @Override
+        public boolean isPost() {
+            return head.bodyBytes() != Frames.NO_BODY;
+        }
+
+        @Override
+        public String address() {
+            return head.path();
+        }
+
+        @Override
+        public Optional<String> authorization() {
+            return head.authorization();
+        }
+
+        @Override
+        public boolean wantsWire() {
+            return true;
+        }
+
+        @Override
+        public void readBody(BodyReader bodyReader) {
+            reader = bodyReader;
+        }
+
+        @Override
+        public void execute(Runnable step) {
+            caller.execute(step);
+        }
+
+        @Override
+        public Runnable after(long delayMs, Runnable step) {
+            var timer = caller.channel().eventLoop().schedule(() -> execute(step), delayMs, TimeUnit.MILLISECONDS);
+            return () -> timer.cancel(false);
+        }
+
+        @Override
+        public void notice() {
+            if (!answered) {
+                replies.add(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes(), NOTHING, 0);
+            }
+        }
+
+        @Override
+        public void markWithoutQuorum() {
+            withoutQuorum = true;
+        }
+
+        @Override
+        public void reply(byte[] body) {
+            end(body.length == 0 ? 204 : 200, body, body.length);
+        }
+
+        @Override
+        public void reply(String mediaType, SharedBody body) {
+            end(200, body.bytes(), 0);
+        }
+
+        @Override
+        public void fail(int status, String detail, byte[] json) {
+            byte[] body = detail.getBytes(UTF_8);
+            end(status, body, body.length);
+        }
+
+        private void end(int status, byte[] body, int ownBytes) {
+            if (!answered) {
+                answered = true;
+                unanswered--;
+                replies.add(
+                        new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum).bytes(), body, ownBytes);
+            }
+        }
+    }
+}
