@@ -109,15 +109,16 @@ public final class Parts implements AutoCloseable {
             DayClock clock = new DayClock(listed.closeNs());
             FaultPlan faults = faults(clock, own.validator());
             Future<?> replayed = supervisor.follow(day, faults, clock);
-            clock.sleepUntilMs(0);
             while (true) {
-                Thread.sleep(REPORT_EVERY);
                 if (replayed.isDone()) {
                     replayed.get();
                 }
                 JsonFiles.write(
                         out.resolve("host-" + host + ".json"), new HostReport(faults.resolved(), supervisor.usage()));
                 supervisor.copyLogs(out.resolve("logs"), REPORTED_LOG_BYTES);
+                // The first report is costly, so it is made before the day, and not while one core opens the bids.
+                clock.sleepUntilMs(0);
+                Thread.sleep(REPORT_EVERY);
             }
         }
     }

@@ -1,5 +1,7 @@
 package gavel.cli.rehearsal;
 
+import org.jspecify.annotations.Nullable;
+import gavel.rehearsal.workload.VanishingTenth;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.rehearsal.files.CsvReader;
@@ -38,6 +40,12 @@ public final class WorkloadCommand extends Action {
 
     @Option(names = "--faults", paramLabel = "NAME", description = "A fault schedule: ${COMPLETION-CANDIDATES}.")
     private Scenario scenario = Scenario.CALM;
+
+    @Option(
+            names = "--vanish-tenth",
+            paramLabel = "SHARDS",
+            description = "Silence a tenth of the machines of so many shards, with the log's leader, 1 s before the close.")
+    private @Nullable Integer vanishingShards;
 
     @Option(names = "--seconds", description = "How long bidding lasts. Default: ${DEFAULT-VALUE}.")
     private int seconds = Recipe.STANDARD_BIDDING_MS / 1000;
@@ -107,8 +115,10 @@ public final class WorkloadCommand extends Action {
                 flood,
                 amendPercent,
                 unopenablePercent);
-        Workload workload = StandardDay.make(recipe, size.validators, size.threshold(), scenario)
+        Workload day = StandardDay.make(recipe, size.validators, size.threshold(), scenario)
                 .plusAccounts(greedy, greedyAccount());
+        Workload workload =
+                vanishingShards == null ? day : day.plusFaults(VanishingTenth.faults(day.day(), vanishingShards, seed));
         if (recipeOnly) {
             workload.writeWithoutBids(dir);
         } else {

@@ -145,7 +145,7 @@ public final class Timeline {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** The first shard and those with faults of their own. Those are only kills, so no other shard is worse off. */
+    /** The first shard and those with faults of their own. Those only take processes away, so no other shard is worse off. */
     private Stream<Integer> shards() {
         return Stream.concat(Stream.of(0), faults.stream().flatMap(fault -> fault.shards().stream()))
                 .distinct();

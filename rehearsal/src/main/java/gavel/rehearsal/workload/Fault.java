@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *
  * @param validators counted from 1
  * @param afterLeader further validators, each as a number of places after the log's leader: 0 is the leader
- * @param shards the only shards whose processes a kill reaches, or none for all
+ * @param shards the only shards whose processes a kill or a silence reaches, or none for all
  */
 public record Fault(
         long atMs,
@@ -203,8 +203,8 @@ public record Fault(
         if (numbers.isEmpty()) {
             return List.of();
         }
-        if (action != Action.KILL) {
-            throw row.wrong("shards", "empty, except in a kill");
+        if (action != Action.KILL && action != Action.SILENCE) {
+            throw row.wrong("shards", "empty, except in a kill or a silence");
         }
         List<String> each = List.of(numbers.split(" +", -1));
         if (!each.stream().allMatch(number -> number.matches("\\d{1,9}"))) {

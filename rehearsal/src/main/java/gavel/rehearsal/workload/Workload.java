@@ -1,5 +1,6 @@
 package gavel.rehearsal.workload;
 
+import java.util.Comparator;
 import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
@@ -77,6 +78,13 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
             all.add(new AccountRow(model.name() + "-" + i, model.funds(), model.greedyBids(), model.greedyFromMs()));
         }
         return new Workload(day, lots, all, bids, faults);
+    }
+
+    public Workload plusFaults(List<Fault> more) {
+        List<Fault> all = new ArrayList<>(faults);
+        all.addAll(more);
+        all.sort(Comparator.comparingLong(Fault::atMs));
+        return new Workload(day, lots, accounts, bids, all);
     }
 
     /** Streams every bid, so that any error shows before a cluster is started, and counts them. */

@@ -121,7 +121,7 @@ class WorkloadTest {
             bids.csv     | at_ms,account,lot,amount,deposit,flaw;-1,x,a,1,1,copied   | needs an earlier ordinary row
             bids.csv     | at_ms,account,lot,amount,deposit,withdraws;-1,x,a,,,1     | the number of an earlier row
             faults.csv   | at_ms,action,validators,value;0,kill,5,       | validators must be from 1 to 4
-            faults.csv   | at_ms,action,validators,shards;0,pause,1,2    | shards must be empty, except in a kill
+            faults.csv   | at_ms,action,validators,shards;0,pause,1,2    | shards must be empty, except in a kill or a silence
             faults.csv   | at_ms,action,validators,shards;0,kill,1,-2    | shards must be numbers from 0
             faults.csv   | at_ms,action,validators,value;0,melt,1,       | action must be one of kill, start
             faults.csv   | at_ms,action,validators,value;0,slow,1,0      | value must be from 1 to 100
