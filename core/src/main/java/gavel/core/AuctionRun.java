@@ -151,6 +151,7 @@ final class AuctionRun {
             case LaneMessage.Sealed sealed -> closing.onSealed(sender, sealed.report());
             case LaneMessage.ProposeCut proposed -> closing.onProposal(sender, proposed.cut());
             case LaneMessage.AttestCut attested -> closing.onAttested(sender, attested);
+            case LaneMessage.Attested(var proof) -> closing.onProof(proof);
             default -> lanes.onMessage(sender, message);
         }
     }

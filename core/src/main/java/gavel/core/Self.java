@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** This process as all of its state machines see it: who it is, whom it hears, and whether it may vote yet. */
 public final class Self {
+    private static final int GOING_FIRST = 5;
+
     private final Cluster cluster;
     private final Peer peer;
     private final SigningKey identity;
@@ -76,6 +78,14 @@ public final class Self {
 
     public Boots boots() {
         return boots;
+    }
+
+    /**
+     * Whether this is one of the handful of validators, evenly spread, that go first with something that every process of
+     * {@code shard} could do for it. The quickest of them sets the time, and the rest follow only if that is long.
+     */
+    public boolean goesFirstFor(int shard) {
+        return (validator() + shard) % Math.ceilDiv(cluster.size(), GOING_FIRST) == 0;
     }
 
     /** False from each start until recovery ends. Until then the process serves its peers and does nothing else. */

@@ -1,7 +1,5 @@
 package gavel.cli.rehearsal;
 
-import org.jspecify.annotations.Nullable;
-import gavel.rehearsal.workload.VanishingTenth;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.rehearsal.files.CsvReader;
@@ -10,10 +8,12 @@ import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
+import gavel.rehearsal.workload.VanishingTenth;
 import gavel.rehearsal.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,7 +44,8 @@ public final class WorkloadCommand extends Action {
     @Option(
             names = "--vanish-tenth",
             paramLabel = "SHARDS",
-            description = "Silence a tenth of the machines of so many shards, with the log's leader, 1 s before the close.")
+            description =
+                    "Silence a tenth of the machines of so many shards, with the log's leader, 1 s before the close.")
     private @Nullable Integer vanishingShards;
 
     @Option(names = "--seconds", description = "How long bidding lasts. Default: ${DEFAULT-VALUE}.")

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>From open to sealed: at the close by its own clock, on seeing the cut in the log, or on being told in recovery
  *       that an earlier boot had sealed. The seal is on disk before the first report leaves.
- *   <li>Sealed, it reports until the cut is in the log. Sealed or not, its {@link CutMaker} works on any quorum of reports.
+ *   <li>Sealed, it waits for the votes that are still on their way, and then reports until the cut is in the log. With its
+ *       first report it acks the last batches in it, so their receipts need no cut.
+ *   <li>Sealed or not, its {@link CutMaker} works on any quorum of reports.
  * </ul>
  */
 public final class Closing {
@@ -44,6 +46,7 @@ public final class Closing {
     private final Map<Integer, Report> seals = new TreeMap<>();
     private @Nullable Cut reported;
     private boolean sealed;
+    private boolean wasOpen;
     private boolean announced;
     private boolean alarmSet;
     private boolean finished;
@@ -98,14 +101,15 @@ public final class Closing {
         }
         cutMaker.retry();
         if (!announced && open()) {
+            wasOpen = true;
             setAlarm();
         } else if (!announced) {
             announced = true;
             seal();
-            report();
+            self.host().after(lanes.lastVotesWait(), this::reportFirst);
             lanes.end(Reason.CLOSED);
-        } else if (self.host().monotonicNs() - reportedNs >= REPORT_AGAIN_NS) {
-            report();
+        } else if (reported != null && self.host().monotonicNs() - reportedNs >= REPORT_AGAIN_NS) {
+            report(reported);
         }
     }
 
@@ -129,6 +133,12 @@ public final class Closing {
     public void onAttested(int sender, LaneMessage.AttestCut attested) {
         if (!finished) {
             cutMaker.onAttested(sender, attested);
+        }
+    }
+
+    public void onProof(CutProof proof) {
+        if (!finished) {
+            cutMaker.onProof(proof);
         }
     }
 
@@ -157,12 +167,23 @@ public final class Closing {
         }
     }
 
-    private void report() {
+    /** A boot that found the auction sealed acks nothing, since an earlier one may have reported less. */
+    private void reportFirst() {
+        if (!finished) {
+            reported = lanes.tips().report();
+            if (wasOpen) {
+                lanes.ackReported();
+            }
+            report(reported);
+        }
+    }
+
+    /**
+     * A boot repeats its first report, which is safe because nothing is acked after it. If reports followed the tips, a liar
+     * could release hidden certificates one by one, so that no cut ever covered them.
+     */
+    private void report(Cut claims) {
         reportedNs = self.host().monotonicNs();
-        // A boot repeats its first report, which is safe because nothing is acked after the seal. If reports followed
-        // the tips, a liar could release hidden certificates one by one, so that no cut ever covered them.
-        Cut claims = reported == null ? lanes.tips().report() : reported;
-        reported = claims;
         Report report = new Report(claims, self.vote(Report.statement(auction, claims)));
         self.store().afterSync(() -> self.broadcast(new LaneMessage.Sealed(auction, report)));
     }

@@ -19,10 +19,14 @@ import java.util.function.Consumer;
 
 /**
  * Makes a shard's cut out of its reports, and attests the peers'. Every process does both, sealed or not, so no one of
- * them is needed. The certificates behind a cut are checked here in the shard, and the log carries only the attestation.
+ * them is needed. But each cut costs every peer a check and a signature, so most wait to see whether another's comes. The
+ * certificates behind a cut are checked here in the shard, and the log carries only the attestation.
  */
 final class CutMaker {
     private static final int MOST_RETRIES_PER_CUT = 32;
+
+    /** How many retries a process that does not go first lets pass, once it has a quorum of reports. */
+    private static final int RETRIES_HELD_BACK = 2;
 
     private record Reported(Report report, Tips.Backing backing) {}
 
@@ -55,6 +59,7 @@ final class CutMaker {
     /** By statement. A later one covers more reports, and an earlier one may still be attested. */
     private final SequencedMap<Digest, Proposal> proposals = new LinkedHashMap<>();
 
+    private int heldBack;
     private int retriesOfCut;
     private int retriesPerCut = 1;
     private boolean submitted;
@@ -64,6 +69,7 @@ final class CutMaker {
         this.auction = auction;
         this.tips = tips;
         this.submit = submit;
+        this.heldBack = self.goesFirstFor(self.shard()) ? 0 : RETRIES_HELD_BACK;
     }
 
     /** Takes a report that its sender has signed. */
@@ -87,9 +93,17 @@ final class CutMaker {
         Proposal proposal = proposals.get(attested.statement());
         if (proposal != null && !submitted) {
             proposal.ballot().add(sender, attested.vote()).ifPresent(certificate -> {
-                submitted = true;
-                submit.accept(new CutProof(auction, self.shard(), proposal.cut(), certificate));
+                CutProof proof = new CutProof(auction, self.shard(), proposal.cut(), certificate);
+                take(proof);
+                self.broadcast(new LaneMessage.Attested(proof));
             });
+        }
+    }
+
+    /** Every process gives the log the first that it gets, so that all of them notice a leader who leaves it waiting. */
+    void onProof(CutProof proof) {
+        if (!submitted && proof.shard() == self.shard() && proof.verify(self.cluster())) {
+            take(proof);
         }
     }
 
@@ -97,7 +111,7 @@ final class CutMaker {
     void advance() {
         if (hasReports()) {
             tips.prepareForCut();
-            if (proposals.isEmpty() && makeCut()) {
+            if (!submitted && heldBack == 0 && proposals.isEmpty() && makeCut()) {
                 propose();
             }
             unattested.entrySet().removeIf(waiting -> attest(waiting.getKey(), waiting.getValue()));
@@ -111,6 +125,7 @@ final class CutMaker {
         if (!hasReports()) {
             return;
         }
+        heldBack = Math.max(0, heldBack - 1);
         reports.forEach((sender, reported) -> reported.backing().ask(sender));
         unattested.forEach((sender, waiting) -> waiting.backing.ask(sender));
         if (hasProposed && !submitted) {
@@ -121,6 +136,11 @@ final class CutMaker {
             }
             propose();
         }
+    }
+
+    private void take(CutProof proof) {
+        submitted = true;
+        submit.accept(proof);
     }
 
     private boolean hasReports() {

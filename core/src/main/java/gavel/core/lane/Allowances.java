@@ -35,6 +35,7 @@ final class Allowances {
             case LaneMessage.Certified certified -> certified.bundle().signatures() * Limits.SIGNATURE_COST;
             case LaneMessage.Sealed sealed -> cost(sealed.report().claims());
             case LaneMessage.ProposeCut proposed -> cost(proposed.cut());
+            case LaneMessage.Attested attested -> cost(attested.proof().cut());
             case LaneMessage.Fetch _, LaneMessage.Batches _, LaneMessage.AttestCut _ -> 0;
         };
     }

@@ -169,8 +169,11 @@ public final class Lanes {
             case LaneMessage.Certified certified -> onCertified(sender, certified);
             case LaneMessage.Batches batches -> repair.onBatches(sender, batches);
             case LaneMessage.Vouch vouch -> vouchers.onVouch(sender, vouch);
-            case LaneMessage.Fetch _, LaneMessage.Sealed _, LaneMessage.ProposeCut _, LaneMessage.AttestCut _ ->
-                throw new IllegalArgumentException("the lanes do not take " + message);
+            case LaneMessage.Fetch _,
+                    LaneMessage.Sealed _,
+                    LaneMessage.ProposeCut _,
+                    LaneMessage.AttestCut _,
+                    LaneMessage.Attested _ -> throw new IllegalArgumentException("the lanes do not take " + message);
         }
     }
 
@@ -206,6 +209,19 @@ public final class Lanes {
             owner.admission().advance();
         }
         checker.advance();
+    }
+
+    /** How long after the close votes from before it may still come, if any batch here lacks them. */
+    public Duration lastVotesWait() {
+        inbox.drain();
+        boolean lacking = replica.lanes().stream().anyMatch(lane -> lane.looseWeight() > 0);
+        return Duration.ofNanos(lacking ? receipts.usualNs() / 2 : 0);
+    }
+
+    /** Acks the last batches of the report that {@link Tips#report} has just made and saved. */
+    public void ackReported() {
+        Voter.Decision decision = voter.decideWithReport();
+        self.store().afterSync(() -> sendAcks(decision));
     }
 
     /** This shard's cut is in the log. */
@@ -312,11 +328,14 @@ public final class Lanes {
         checker.advance();
         onCertified.run();
         if (replica.isCut() && self.active()) {
-            voter.decideAfterCut()
-                    .acks()
-                    .ifPresent(acks -> self.broadcast(new LaneMessage.Tick(
-                            replica.auction(), 0, Optional.empty(), List.of(), Optional.of(acks))));
+            sendAcks(voter.decideAfterCut());
         }
+    }
+
+    private void sendAcks(Voter.Decision decision) {
+        decision.acks()
+                .ifPresent(acks -> self.broadcast(
+                        new LaneMessage.Tick(replica.auction(), 0, Optional.empty(), List.of(), Optional.of(acks))));
     }
 
     private final class Steps implements Ticker.Steps {

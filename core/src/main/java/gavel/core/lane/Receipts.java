@@ -83,8 +83,8 @@ final class Receipts {
     private static final int MOST_BATCHES = 8192;
     private static final int WAITERS_PER_ENTRY = 8;
 
-    /** An honest validator acks the aim, a record or two, and the final stamp. */
-    private static final int STAMPS_PER_VALIDATOR = 4;
+    /** An honest validator acks the aim, a record or two, the last instant, and the final stamp. */
+    private static final int STAMPS_PER_VALIDATOR = 5;
 
     private static final int ACKS_PER_VALIDATOR = 4 * STAMPS_PER_VALIDATOR;
     private static final int ISSUED_REMEMBERED = 1024;
@@ -314,7 +314,7 @@ final class Receipts {
                 && replica.lane(batch.lane()).isCertified(batch.id());
     }
 
-    private long usualNs() {
+    long usualNs() {
         return ownWaitNs.isEmpty()
                 ? FIRST_GUESS_NS
                 : Math.clamp(ownWaitNs.value(), FIRST_GUESS_NS / 2, HOPELESS_NS / 8);

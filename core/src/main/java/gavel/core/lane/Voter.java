@@ -43,7 +43,8 @@ import java.util.stream.Gatherers;
  *       certificates meet different aims agree a tick later, by the owner's record.
  * </ul>
  *
- * <p>From the seal until the cut there are neither. After the cut a batch's final stamp is acked, which needs no disk.
+ * <p>After the seal there are no votes. The last batches in its report are acked with it, at the last instant before the
+ * close. After the cut a batch's final stamp is acked, which needs no disk.
  */
 final class Voter {
     /** One tick's votes and acks, signed. They may leave only once the replica is saved and synced. */
@@ -137,12 +138,24 @@ final class Voter {
         return !batches.isEmpty() || !acks.isEmpty();
     }
 
+    /** Call it in the same event as the first report is made, which has every tip at that instant or earlier. */
+    Decision decideWithReport() {
+        for (Lane lane : replica.lanes()) {
+            for (int number = lastAcked(lane, lane.firmHeight()) + 1; number <= lane.height(); number++) {
+                lane.certified(number)
+                        .filter(batch -> batch.header().count() > 0)
+                        .ifPresent(batch -> addAck(batch, new Claim(lane.id(), batch.number(), closeNs - 1)));
+            }
+        }
+        timeNs = closeNs - 1;
+        return sign();
+    }
+
     /** Acks what the close left without a record, as soon as its lane is held, and whatever is asked for. */
     Decision decideAfterCut() {
         for (Lane lane : replica.lanes()) {
             if (lane.held() >= lane.goal() && ackedAfterCut.add(lane.id())) {
-                int lowest = Math.max(Math.min(of(lane).recordsAcked, lane.firmBeforeCut()), lane.goal() - Lane.WINDOW);
-                for (int number = lowest + 1; number <= lane.goal(); number++) {
+                for (int number = lastAcked(lane, lane.firmBeforeCut()) + 1; number <= lane.goal(); number++) {
                     ackFinal(lane, lane.certified(number).orElseThrow());
                 }
             }
@@ -150,6 +163,11 @@ final class Voter {
         serveAsked(this::ackFinal);
         timeNs = closeNs - 1;
         return sign();
+    }
+
+    /** The quorum that voted for the firm batches' records acked them too. */
+    private int lastAcked(Lane lane, int firm) {
+        return Math.max(Math.min(of(lane).recordsAcked, firm), lane.goal() - Lane.WINDOW);
     }
 
     private void vote(Lane lane, long floorNs) {

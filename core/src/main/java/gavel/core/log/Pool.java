@@ -40,9 +40,6 @@ final class Pool {
     private static final int MAX_UNCHECKED_PER_PEER = 64;
     private static final int MAX_BACKOFF_SHIFT = 2;
 
-    /** About so many validators give the leader each other shard's cut and hold. One that is quick is enough. */
-    private static final int FORWARDERS = 5;
-
     /** How many repeats of a command that its whole shard has go to this validator's own first process. */
     private static final int REPEATS_AT_HOME = 2;
 
@@ -257,11 +254,9 @@ final class Pool {
         }
     }
 
-    /** The forwarders are spread over the validators, and change with the leader. */
     private boolean forwards(Command command) {
         int shard = commonTo(command).orElse(0);
-        int spacing = Math.ceilDiv(self.cluster().size(), FORWARDERS);
-        return shard == 0 || (self.validator() + shard + leader.get()) % spacing == 0;
+        return shard == 0 || self.goesFirstFor(shard);
     }
 
     /** A new link costs the first shard a handshake, so it is not made while the log may merely be slow. */

@@ -1,6 +1,7 @@
 package gavel.core.message;
 
 import gavel.protocol.close.Cut;
+import gavel.protocol.close.CutProof;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.Batch;
@@ -91,7 +92,16 @@ public sealed interface LaneMessage extends Message {
     @Tag(29)
     record ProposeCut(Digest auction, Cut cut) implements LaneMessage {}
 
-    /** A vote on the {@link gavel.protocol.close.CutProof#statement} of the receiver's cut. */
+    /** A vote on the {@link CutProof#statement} of the receiver's cut. */
     @Tag(30)
     record AttestCut(Digest auction, Digest statement, Vote vote) implements LaneMessage {}
+
+    /** The sender's cut has its attestation, so the receiver need not make one. */
+    @Tag(31)
+    record Attested(CutProof proof) implements LaneMessage {
+        @Override
+        public Digest auction() {
+            return proof.auction();
+        }
+    }
 }

@@ -49,16 +49,61 @@ class ClosingTest {
     }
 
     @Test
-    void afterTheSealVotesAreStillCountedAndNothingIsAcked() {
+    void afterTheReportVotesAreStillCountedAndNothingIsAcked() {
         Batch aimed = firstAimedAt(30, bid(1));
         bench.propose(aimed);
-        bench.runUntil(CLOSE_MS);
+        bench.runUntil(CLOSE_MS + TICK_MS);
         assertThat(bench.certify(aimed, 20)).isEmpty();
         assertThat(bench.hear(3, new LaneMessage.AskAcks(AUCTION, List.of(new LaneMessage.Height(LANE, 1)))))
                 .isEmpty();
         assertThat(bench.lanes.tips().cutCovering(List.of()).tips())
                 .extracting(Tip::batch)
                 .containsExactly(aimed.id());
+    }
+
+    @Test
+    void theReportWaitsForVotesOnTheirWayAndAcksTheLastBatchesInIt() {
+        bench.propose(one, two);
+        bench.runUntil(CLOSE_MS + 10);
+        assertThat(bench.host.take(LaneMessage.Sealed.class)).isEmpty();
+
+        assertThat(bench.certify(one, CLOSE_MS - 5)).containsExactly("ack 2.1#1 at " + (CLOSE_MS - 1));
+        assertThat(lastReport().claims()).containsExactly(new Claim(LANE, 1, ns(CLOSE_MS) - 1));
+        assertThat(bench.certify(two, CLOSE_MS - 4)).isEmpty();
+    }
+
+    @Test
+    void aLaterBootAcksNothingWithItsReportSinceAnEarlierOneMayHaveReportedLess() {
+        bench.propose(one);
+        bench.runUntil(CLOSE_MS + 100);
+        bench.certify(one, 5);
+        bench.self.store().afterSync(() -> {});
+        bench.run(1);
+
+        Bench again = bench.restarted();
+        assertThat(again.run(500)).isEmpty();
+        assertThat(again.host
+                        .take(LaneMessage.Sealed.class)
+                        .getLast()
+                        .report()
+                        .claims()
+                        .tips())
+                .extracting(Tip::batch)
+                .containsExactly(one.id());
+    }
+
+    @Test
+    void aPeersAttestedCutIsSubmittedOnceAndAForgedOneNever() {
+        Cut cut = cut(tip(one, 8));
+        bench.closing.onProof(new CutProof(AUCTION, 0, cut, ALL.certify(CutProof.statement(AUCTION, cut()), 1)));
+        assertThat(bench.cutsSubmitted).isEmpty();
+
+        CutProof proof = new CutProof(AUCTION, 0, cut, ALL.certify(CutProof.statement(AUCTION, cut), 1));
+        bench.closing.onProof(proof);
+        bench.closing.onProof(proof);
+        PEERS.forEach(peer -> bench.closing.onSealed(peer, report(peer)));
+        assertThat(bench.cutsSubmitted).containsExactly(proof);
+        assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isEmpty();
     }
 
     @Test
@@ -75,7 +120,7 @@ class ClosingTest {
         bench.propose(aimed, tip, after(tip, bid(1)));
         bench.certify(aimed, 20);
         bench.certify(tip, 60);
-        bench.runUntil(CLOSE_MS);
+        bench.runUntil(CLOSE_MS + TICK_MS);
         Cut report = lastReport();
         assertThat(report.tips()).extracting(Tip::batch).containsExactly(tip.id());
         assertThat(report.claims()).contains(new Claim(LANE, 1, ns(30)));

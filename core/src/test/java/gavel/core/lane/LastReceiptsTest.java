@@ -38,7 +38,8 @@ class LastReceiptsTest {
         Batch two = after(one, bid(1));
         bench.propose(one, two);
         bench.certify(two, 12);
-        assertThat(bench.runUntil(CLOSE_MS + 1_000)).isEmpty();
+        assertThat(bench.runUntil(CLOSE_MS + 1_000))
+                .containsExactly("ack 2.1#1 at " + (CLOSE_MS - 1), "ack 2.1#2 at " + (CLOSE_MS - 1));
         assertThat(bench.logCut(tip(one, 8))).containsExactly("ack 2.1#1 at 8");
         assertThat(bench.hear(3, askAcks(2))).isEmpty();
     }

@@ -9,8 +9,6 @@ import gavel.protocol.lane.Tip;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +86,18 @@ public record Cut(List<Tip> points) {
 
     /** Whether it has a point as high and as early for each of the other's. */
     public boolean covers(Cut other) {
-        return other.points.stream().allMatch(this::reaches);
+        int above = 0;
+        for (Tip point : other.points) {
+            while (above < points.size() && isBelow(points.get(above), point)) {
+                above++;
+            }
+            if (!(above < points.size()
+                    && points.get(above).lane().equals(point.lane())
+                    && points.get(above).stampNs() <= point.stampNs())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The final stamps of a lane's batches, given their headers from number 1 to the tip. */
@@ -101,13 +110,9 @@ public record Cut(List<Tip> points) {
                 .toArray();
     }
 
-    private boolean reaches(Tip other) {
-        int found = Collections.binarySearch(
-                points, other, Comparator.comparing(Tip::lane).thenComparingInt(Tip::number));
-        int above = found < 0 ? -found - 1 : found;
-        return above < points.size()
-                && points.get(above).lane().equals(other.lane())
-                && points.get(above).stampNs() <= other.stampNs();
+    private static boolean isBelow(Tip one, Tip other) {
+        int byLane = one.lane().compareTo(other.lane());
+        return byLane < 0 || (byLane == 0 && one.number() < other.number());
     }
 
     private static Stamps<Stamped> stampsOf(Map<LaneId, Stamps<Stamped>> lanes, LaneId lane) {

@@ -56,7 +56,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     // The simulator would otherwise stop at the first such ack, before any is a receipt.
                     .in(
                             "rehearsal.sim.check.AckWatch",
-                            "lanes.requireTrueStamp(shard, claim, what); if (logged == null) {",
+                            "lanes.requireTrueStamp(shard, claim, what); if (logged == null && !withReport) {",
                             "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
             bug("a vote before fsync", LOST_OR_FORKED, 32, 51)
@@ -183,7 +183,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             ".toList(), self.cluster().quorum() - 1)"),
             bug("a cut attested whatever its stamps cover", RECEIPTS_ARE_REVEALED, 99, 157)
                     .on("false_cuts")
-                    .in("protocol.close.Cut", "&& points.get(above).stampNs() <= other.stampNs()", ""),
+                    .in("protocol.close.Cut", "&& points.get(above).stampNs() <= point.stampNs()", ""),
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 22)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),

@@ -132,7 +132,9 @@ final class AckWatch {
 
     private void onAck(Machine from, Claim claim, Vote vote) {
         String what = from + "'s ack of " + claim + " in " + sale;
-        if (lanes.hadReported(from) || from.decidedWallNs() >= sale.listing().closeNs()) {
+        long closeNs = sale.listing().closeNs();
+        boolean withReport = claim.stampNs() == closeNs - 1 && !lanes.hadReported(from);
+        if (!withReport && (lanes.hadReported(from) || from.decidedWallNs() >= closeNs)) {
             Reach cut = logged;
             LATE_ACKS_FOLLOW_THE_CUT.require(
                     cut != null
@@ -143,7 +145,7 @@ final class AckWatch {
             return;
         }
         lanes.requireTrueStamp(shard, claim, what);
-        if (logged == null) {
+        if (logged == null && !withReport) {
             boolean isAim = lanes.certifiable(shard, claim.lane(), claim.number())
                             .orElseThrow()
                             .aimNs()
@@ -155,8 +157,11 @@ final class AckWatch {
         Set<Signer> votes = acks.computeIfAbsent(claim, _ -> new LinkedHashSet<>());
         if (!owed.contains(claim) && votes.add(new Signer(vote.validator(), vote.boots()))) {
             Voice.choose(votes, honestNeeded).ifPresent(signers -> {
-                receipted.raise(agenda.nowNs(), claim.stampNs());
-                signers.forEach(signer -> receiptedBy(signer.validator()).raise(agenda.nowNs(), claim.stampNs()));
+                // After a receipt from the reports, too few can vote for any later batch to have a rank.
+                if (!withReport) {
+                    receipted.raise(agenda.nowNs(), claim.stampNs());
+                    signers.forEach(signer -> receiptedBy(signer.validator()).raise(agenda.nowNs(), claim.stampNs()));
+                }
                 owe(claim);
             });
         }

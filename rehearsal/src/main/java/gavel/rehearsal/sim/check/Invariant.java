@@ -17,7 +17,10 @@ public enum Invariant {
     STAMPS_FOLLOW_HONEST_CLOCKS,
     /** An honest lane has no more empty batches than the records of its entries can need. */
     LANES_GROW_ONLY_BY_BIDS,
-    /** After its close an honest validator acks nothing until the cut is logged, and then only the final stamps. */
+    /**
+     * After its close an honest validator acks only the last instant, until it has reported. Then it acks nothing until the
+     * cut is logged, and then only the final stamps.
+     */
     LATE_ACKS_FOLLOW_THE_CUT,
     /** In one shard and with no liars, a bid that had its receipt before another was sent ranks first. */
     RANKS_FOLLOW_TIME,
