@@ -24,14 +24,14 @@ echo account,amount >credits.csv
 for n in $(seq $traders); do
   echo "lot-$n,10,500" >>lots.csv
   echo "trader-$n,10000" >>credits.csv
-  "$old" account create "trader-$n" --dir "trader-$n" >account.csv
+  "$old" account create "trader-$n" --dir "trader-$n" >account.csv 2>/dev/null
   "$old" exchange enrol account.csv >/dev/null
 done
 "$old" exchange credit credits.csv --reference opening >/dev/null
 "$old" exchange list lots.csv --name before --close +90s >/dev/null
 bid "$old" before 0 1 $traders
 "$old" auction results --wait --auction before >/dev/null
-"$old" exchange list lots.csv --name across --close +5m >/dev/null
+"$old" exchange list lots.csv --name across --close +4m >/dev/null
 bid "$old" across 200 1 $((traders / 2))
 "$old" exchange accounts --csv >before.csv
 "$old" cluster down --dir cluster
@@ -43,7 +43,7 @@ echo "Free, held and charged money are the same after the upgrade."
 bid "$old" across 200 $((traders / 2 + 1)) $traders
 "$new" auction results --wait --auction across >/dev/null
 for auction in before across; do
-  "$new" audit export $auction --out $auction >/dev/null
+  "$new" audit export $auction --key "$GAVEL_EXCHANGE_KEY" --out $auction >/dev/null
   "$new" audit $auction --chain audits.json | tail -n 1
 done
 "$new" exchange accounts --csv >settled.csv
