@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 public final class CloseTimes {
     /** In their usual order. The rows are hashed beside the opening. */
     public enum Step {
-        /** It has sealed reports from a quorum. */
+        /** It has an attested cut of its shard, made from a quorum's reports. */
         REPORTS,
         CLOSE_ENTRY,
         /** It holds every batch in its shard's cut, with the signatures checked. */

@@ -26,7 +26,7 @@ final class SharedStatement {
     private record Known(Ballot ballot, Function<Certificate, Certified> certify) {}
 
     private @Nullable Known known;
-    private boolean voted;
+    private int votesSent;
 
     SharedStatement(Self self, Digest auction, TallyMessage.Kind kind, Consumer<Certified> onCertified) {
         this.self = self;
@@ -47,9 +47,14 @@ final class SharedStatement {
         early.clear();
     }
 
+    /** Whether it has only just voted, so that the peers' votes should be on their way. */
+    boolean expectsVotes() {
+        return votesSent == 1;
+    }
+
     /** Votes unless it has. */
     void advance() {
-        if (!voted) {
+        if (votesSent == 0) {
             vote();
         }
     }
@@ -60,7 +65,7 @@ final class SharedStatement {
      */
     void vote() {
         if (known != null && self.active()) {
-            voted = true;
+            votesSent++;
             self.broadcast(new TallyMessage.Signed(
                     auction, kind, self.vote(known.ballot().statement())));
         }

@@ -151,7 +151,13 @@ public final class Tallying {
                     }
                 }
             }
-            case TallyMessage.Holds holds -> certified.onHolds(from, holds.items());
+            // The first to count a quorum would otherwise be asked for megabytes by all who are a moment behind it.
+            case TallyMessage.Holds holds ->
+                certified.onHolds(
+                        from,
+                        holds.items().stream()
+                                .filter(item -> !(item.equals(outcome.item()) && outcome.expectsVotes()))
+                                .toList());
             case TallyMessage.Wants wants -> certified.onWants(from, wants.item());
             case TallyMessage.Gives gives -> certified.onGives(from, gives.value());
         }

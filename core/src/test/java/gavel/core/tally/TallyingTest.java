@@ -88,6 +88,28 @@ class TallyingTest {
     }
 
     @Test
+    void everyShardServesTheResultBeforeTheSettlement() {
+        Tallies day = new Tallies(9);
+        day.runMs(150);
+        assertServesAll(day);
+    }
+
+    @Test
+    void shardsThatHaveTheResultGiveItBackToAFirstShardThatHasLostIt() {
+        Tallies day = new Tallies(2);
+        day.runMs(150);
+        day.submitted.clear();
+        IntStream.rangeClosed(1, 4).forEach(validator -> day.start(new Peer(validator, 0), new ManualHost()));
+        day.forge = (_, message) -> message instanceof TallyMessage.Gives(CertifiedTally tally)
+                ? new TallyMessage.Holds(tally.auction(), List.of())
+                : message;
+        day.runMs(1_000);
+        day.settle();
+        day.runMs(20);
+        assertServesAll(day);
+    }
+
+    @Test
     void lateProcessesDoNotMakeTheResultWaitForARetry() {
         Tallies day = new Tallies(3);
         day.at(1, 1).opened = false;
