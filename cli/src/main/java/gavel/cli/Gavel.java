@@ -74,6 +74,10 @@ public final class Gavel {
     boolean json;
 
     public static void main(String[] args) {
+        System.exit(run(args));
+    }
+
+    static int run(String... args) {
         if (args.length > 0 && TALKATIVE.contains(args[0])) {
             // These load while the command line is parsed, and not one after another.
             Thread.ofPlatform().daemon().start(Network::preload);
@@ -85,7 +89,7 @@ public final class Gavel {
         }
         // CSV and JSON are UTF-8 whatever the locale.
         PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        System.exit(commandLine(args).setOut(out).execute(args));
+        return commandLine(args).setOut(out).execute(args);
     }
 
     /**

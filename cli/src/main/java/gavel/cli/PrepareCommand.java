@@ -16,15 +16,37 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 
 /**
- * Most of a cold bid's time goes in loading classes. This has the JVM record them during one real bid, in the
+ * Most of a cold bid's time goes in loading classes. This has the JVM record them during some real bids, in the
  * ahead-of-time cache that the launcher passes to later commands.
  */
 @Command(
         name = "prepare",
-        description = "Make the trader's commands start faster, by placing one bid on a private cluster inside this "
+        description = "Make the trader's commands start faster, by placing some bids on a private cluster inside this "
                 + "process. 'account create' does it for you; do it again after upgrading gavel or Java.",
         footer = "  gavel prepare")
 final class PrepareCommand extends Action {
+    /** What the JVM records. Its arguments are the options for the cluster and the account, a file of bids, and another lot. */
+    static final class Training {
+        private Training() {}
+
+        public static void main(String[] args) {
+            List<List<String>> commands = List.of(
+                    List.of("place", args[3], "1000"),
+                    List.of("replace", args[3], "1100"),
+                    List.of("send", args[2]),
+                    List.of("replace", "--file", args[2]),
+                    List.of("withdraw", "--file", args[2]),
+                    List.of("list"));
+            int worst = 0;
+            for (List<String> words : commands) {
+                List<String> line = new ArrayList<>(List.of("bid", args[0], args[1]));
+                line.addAll(1, words);
+                worst = Math.max(worst, Gavel.run(line.toArray(String[]::new)));
+            }
+            System.exit(worst);
+        }
+    }
+
     @Override
     protected Exit run() throws Exception {
         String named = System.getProperty("gavel.cache");
@@ -39,15 +61,16 @@ final class PrepareCommand extends Action {
                 Network network = new Network(cluster.folder().cluster())) {
             Practice practice = Practice.open(network.client(), cluster.folder());
             Path draft = scratch.dir().resolve("cache");
+            Path file = Files.writeString(
+                    scratch.dir().resolve("bids.csv"),
+                    "lot,amount\n" + practice.listing().lots().getFirst().name() + ",1234.50\n");
             record(
                     draft,
                     List.of(
-                            "bid",
-                            "place",
-                            practice.listing().lots().getFirst().name(),
-                            "1234.50",
                             "--cluster=" + cluster.folder().clusterFile(),
-                            "--account=" + practice.account().path()));
+                            "--account=" + practice.account().path(),
+                            file.toString(),
+                            practice.listing().lots().getLast().name()));
             Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
         }
         print(Map.of("cache", cache), out -> out.println("Wrote " + cache + "."));
@@ -58,8 +81,10 @@ final class PrepareCommand extends Action {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        // Without the optimising compiler the Vector API stays unloaded, and a cache cannot hold its classes.
+        command.add("-XX:TieredStopAtLevel=1");
         command.addAll(List.of(
-                "-XX:AOTCacheOutput=" + cache, "-cp", System.getProperty("java.class.path"), Gavel.class.getName()));
+                "-XX:AOTCacheOutput=" + cache, "-cp", System.getProperty("java.class.path"), Training.class.getName()));
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> output = jvm.inputReader().lines().toList();

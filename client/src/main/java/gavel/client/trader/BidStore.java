@@ -121,6 +121,7 @@ public final class BidStore {
     private final Turns turns = new Turns(this::transact);
     private @Nullable Families families;
     private int files;
+    private long changes;
     private boolean whole;
     private long caughtUpHold = -1;
 
@@ -150,6 +151,11 @@ public final class BidStore {
         return work.get();
     }
 
+    /** While this stays the same, so does all that the store knows. */
+    long changes() {
+        return changes;
+    }
+
     long hold() {
         return lock.holds();
     }
@@ -176,6 +182,7 @@ public final class BidStore {
 
     /** Memory is ahead of the disk, so the next caller reads the files again. */
     private void forgetAll() {
+        changes++;
         sealed.clear();
         found.clear();
         receipts.clear();
@@ -356,6 +363,7 @@ public final class BidStore {
     }
 
     private void apply(Sealed entry) {
+        changes++;
         if (sealed.put(entry.slot(), entry) != null) {
             families = null;
         } else if (families != null) {
@@ -365,6 +373,7 @@ public final class BidStore {
     }
 
     private void apply(Note note, List<CertifiedHeader> certificates) {
+        changes++;
         if (families != null) {
             families.changing(note.slot());
         }

@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 /**
  * Takes an instruction to the point of sending: checks it, seals it and stores it, all or nothing. Hold no lock.
  *
- * <p>Sealing is the costly part, so it happens outside the store's lock. The instruction is then checked again under the
- * lock, and only that second check counts.
+ * <p>Sealing is the costly part, so it happens outside the store's lock. If the folder has changed by then, the instruction
+ * is checked again under the lock, and only that second check counts.
  */
-record Dispatch(Accesses accesses, Lookups lookups, BidStore store, Sealing sealing) {
+record Dispatch(Trader trader, Accesses accesses, Lookups lookups, BidStore store, Sealing sealing) {
     /** When an instruction waits for the folder to be compared with the cluster, which goes on while it is sealed. */
     enum Guard {
         NONE,
@@ -32,7 +32,10 @@ record Dispatch(Accesses accesses, Lookups lookups, BidStore store, Sealing seal
      */
     record Ready(CompletableFuture<?> compared, List<Step> steps, List<Sealed> entries, List<Sealed> due) {}
 
-    private record Draft(Access access, Plan plan) {}
+    /** All that a plan depends on, but for the access. */
+    private record Basis(long storeChanges, long freeCents) {}
+
+    private record Draft(Access access, Basis basis, Plan plan) {}
 
     /**
      * @param planner runs under the lock, and throws {@link Mistakes}
@@ -49,7 +52,7 @@ record Dispatch(Accesses accesses, Lookups lookups, BidStore store, Sealing seal
             Futures.join(compared);
         }
         return store.locked(() -> {
-            List<Step> steps = planner.apply(access).steps();
+            List<Step> steps = (basis(access).equals(draft.basis()) ? draft.plan() : planner.apply(access)).steps();
             List<Sealed> entries = steps.equals(draft.plan().steps()) ? drafted : sealing.entries(access.key(), steps);
             List<Sealed> fresh = new ArrayList<>();
             for (int i = 0; i < steps.size(); i++) {
@@ -86,6 +89,10 @@ record Dispatch(Accesses accesses, Lookups lookups, BidStore store, Sealing seal
     }
 
     private Draft draft(Access access, Function<Access, Plan> planner) {
-        return new Draft(access, store.locked(() -> planner.apply(access)));
+        return store.locked(() -> new Draft(access, basis(access), planner.apply(access)));
+    }
+
+    private Basis basis(Access access) {
+        return new Basis(store.changes(), access.freeCents(trader, store));
     }
 }

@@ -128,16 +128,19 @@ final class Warmer {
     /** Whether there is a Vector API, a C2 to compile it, fused multiply-add, and vectors wide enough to beat longs. */
     static boolean machineSuits() {
         try {
-            Class.forName("jdk.incubator.vector.DoubleVector");
             Class.forName("com.sun.management.HotSpotDiagnosticMXBean");
+            HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+            if (vm == null
+                    || !vm.getVMOption("UseFMA").getValue().equals("true")
+                    || !vm.getVMOption("UseCompiler").getValue().equals("true")
+                    || !vm.getVMOption("TieredStopAtLevel").getValue().equals("4")) {
+                return false;
+            }
+            // Last, because a JVM that has loaded it cannot write an ahead-of-time cache.
+            Class.forName("jdk.incubator.vector.DoubleVector");
+            return VectorField.WIDTH >= 4;
         } catch (ClassNotFoundException absent) {
             return false;
         }
-        HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        return vm != null
-                && vm.getVMOption("UseFMA").getValue().equals("true")
-                && vm.getVMOption("UseCompiler").getValue().equals("true")
-                && vm.getVMOption("TieredStopAtLevel").getValue().equals("4")
-                && VectorField.WIDTH >= 4;
     }
 }
