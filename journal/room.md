@@ -63,12 +63,33 @@ On 7 local validators with `-Xmx500m`, which is room for 603,000, two liars fill
 each sent 200,000 bids to every validator, beside a tenth of a standard day. The greedy got 45,791 bids in, no honest bid was missed,
 and results took 11.7 s on a machine with twice as much work as cores.
 
+## A hundred accounts with real deposits
+
+The large traders' room was half of a shard, first come first served, so a hundred accounts with the least real deposit took it all. It is now a
+quarter, and its price rises as it fills. These are `RoomTest`'s standard days, after a hundred accounts with a thousand times the honest deposit:
+
+| large, unreserved, own part | bids lost | least busy trader that lost one | the same with six lanes full | lost with 14 up and lone bids, and nobody greedy |
+| --- | --- | --- | --- | --- |
+| 1/2, 1/8, 1/500 (before) | 855,000 | the last of 40,000 | the last | 0 |
+| 1/4, 1/8, 1/500 | 305,000 | 106th | the last | 0 |
+| **1/4, 1/12, 1/500** | 290,000 | 80th | 701st | 0 |
+| 1/4, 1/16, 1/500 | 283,000 | 74th | 311th | 5,720 |
+| 1/8, 1/16, 1/200 | 204,000 | 37th | the last | 36,276 |
+
+One account may now take two thirds of what it leaves there. With as much as it leaves, its copies alone cost a standard day 12,827 bids.
+With an eighth of the honest deposit they cost 57,000 bids. Room reserved by funds was not built: a client uses few validators, so most of each
+reservation would lie unused.
+
+## An account's 200,000
+
+Near the limit each validator took an equal part of what was left every 500 ms. But the count comes from checked batches, and checking can be seconds
+behind, so the same part was given again and again. A validator now takes a new part only once it has counted what the others admitted beside its last one.
+
 ## What is not solved
 
-- A hundred accounts that put down real deposits cannot be told from the hundred busiest traders, and 100 times 75,000 fits no
-  shard. They can use up both pools. Every other account then still gets its first 15 bids or so, and larger traders are refused.
+- A hundred accounts that put down as much as the hundred busiest traders cannot be told from them, and 200 times 75,000 fits no shard.
 - A client's copy of bytes in a firm batch costs no room and no share. A liar's copy costs a share, within the liar's own part.
-  So do copies that reach several validators in the same tick, within the account's room. Skipping them would make a chunk
-  depend on other lanes, whose order is not known before the cut, and would change the evidence that an audit reads.
-- Validators count an account's 200,000 entries without agreeing first, so it can pass that by what is in flight. The room
-  bounds that, and memory does not rest on it.
+  Skipping it would make a chunk depend on other lanes, whose order is not known before the cut, and would change the evidence that an audit reads.
+  It would also gain nothing, since the liar can fill the same room with new bids of an account of its own.
+- A validator whose count lags behind the others' can let an account pass its 200,000 by one part, which is a 21st at most. Ruling that out takes a part set
+  aside for each validator, and seven dead ones would then cost every trader a third of its limit.

@@ -89,11 +89,9 @@ final class Allotment {
             countedNs = self.host().monotonicNs();
             census = Census.of(bidders.get(), self.shard(), self.cluster().shards());
         }
-        Room.Backing backing = census.backing(
-                backlogNs < MOST_BACKLOG_NS ? bidders.get().fundsCents(account) : 0,
-                book.heldCents(account) + depositCents,
-                book.entryCount(account) + 1);
-        return room.take(account, backing, index == 0 ? FIRST_ENTRYS_WEIGHT : 1, free, census.accounts());
+        boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(account) > 0;
+        double stake = census.stake(book.heldCents(account) + depositCents, book.entryCount(account) + 1);
+        return room.take(account, funded, stake, index == 0 ? FIRST_ENTRYS_WEIGHT : 1, free, census.accounts());
     }
 
     private Optional<Reason> overreach(int account, Entries entry) {

@@ -33,10 +33,7 @@ record Census(int accounts, long realDepositCents) {
     }
 
     /** @param heldCents what its {@code entries} in this auction have put down, in any lanes */
-    Room.Backing backing(long fundsCents, long heldCents, int entries) {
-        if (heldCents / entries >= realDepositCents) {
-            return Room.Backing.DEPOSITS;
-        }
-        return fundsCents > 0 ? Room.Backing.FUNDS : Room.Backing.NOTHING;
+    double stake(long heldCents, int entries) {
+        return (double) heldCents / entries / realDepositCents;
     }
 }

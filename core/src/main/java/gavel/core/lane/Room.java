@@ -11,25 +11,19 @@ import java.util.Arrays;
  * <ol>
  *   <li>The account's own part of whatever is still free. That shrinks as the lanes fill, so the greedy stop while
  *       others can still begin.
- *   <li>The room for large traders, if its bids carry real deposits. Money that lies idle buys none of it.
+ *   <li>The room for large traders, if its bids carry real deposits. The deposit that it takes rises as this room
+ *       fills, so nobody can crowd a trader out without putting down as much for each bid. Money that lies idle buys none.
  *   <li>The unreserved room, if it has any funds, first come first served.
  * </ol>
  *
  * The last two end where only the room for small bidders is left.
  */
 final class Room {
-    /** What stands behind an account's bids. */
-    enum Backing {
-        NOTHING,
-        FUNDS,
-        DEPOSITS
-    }
-
     /** A hundred accounts with only their own parts leave five sixths of the room. */
     private static final int MOST_PARTS = 500;
 
-    private static final double FOR_LARGE_TRADERS = 1.0 / 2;
-    private static final double UNRESERVED = 1.0 / 8;
+    private static final double FOR_LARGE_TRADERS = 1.0 / 4;
+    private static final double UNRESERVED = 1.0 / 12;
     private static final double FOR_SMALL_BIDDERS = 1.0 / 16;
 
     private final int capacity;
@@ -47,10 +41,11 @@ final class Room {
     /**
      * Takes room for one of the account's entries, if it may have more.
      *
+     * @param stake its average deposit, as a multiple of the least that is real
      * @param free what is left in this validator's lanes
      * @param accounts how many the shard has
      */
-    boolean take(int account, Backing backing, int weight, int free, int accounts) {
+    boolean take(int account, boolean funded, double stake, int weight, int free, int accounts) {
         if (account >= ownTaken.length) {
             ownTaken = Arrays.copyOf(ownTaken, 2 * account + 1);
             largeTaken = Arrays.copyOf(largeTaken, ownTaken.length);
@@ -59,16 +54,16 @@ final class Room {
             ownTaken[account] += weight;
             return true;
         }
-        if (backing == Backing.NOTHING || free <= FOR_SMALL_BIDDERS * capacity) {
+        if (free <= FOR_SMALL_BIDDERS * capacity) {
             return false;
         }
-        // No more than it leaves, so that one account's copies cannot take it all.
-        if (backing == Backing.DEPOSITS && largeTaken[account] < largeLeft) {
+        // Less than it leaves, so that after one account's copies a standard day still fits.
+        if (stake * largeLeft >= FOR_LARGE_TRADERS * capacity && 3 * largeTaken[account] < 2 * largeLeft) {
             largeTaken[account] += weight;
             largeLeft -= weight;
             return true;
         }
-        if (unreservedLeft <= 0) {
+        if (!funded || unreservedLeft <= 0) {
             return false;
         }
         unreservedLeft -= weight;

@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +33,9 @@ class RoomTest {
     private final long[] heldCents = new long[fundsCents.length];
     private final int[] entries = new int[fundsCents.length];
     private final double[] shareUpTo = new double[TRADERS];
+    /** The traders that have lost a bid. The busiest is the first. */
+    private final BitSet refused = new BitSet();
+
     private int busyAnswers;
     private List<OwnLanes> up = List.of();
     private Census census = Census.of(fundsCents);
@@ -44,11 +48,10 @@ class RoomTest {
         /** A lone bid brings its batch and another to record it. In a rush the next batch does that. */
         boolean take(int account, long depositCents, int bidsInABatch) {
             boolean first = taken % bidsInABatch == 0;
-            Room.Backing backing =
-                    census.backing(fundsCents[account], heldCents[account] + depositCents, entries[account] + 1);
+            double stake = census.stake(heldCents[account] + depositCents, entries[account] + 1);
             if (free <= 0
                     || !room.take(
-                            account, backing, first ? Allotment.FIRST_ENTRYS_WEIGHT : 1, free, census.accounts())) {
+                            account, fundsCents[account] > 0, stake, first ? Allotment.FIRST_ENTRYS_WEIGHT : 1, free, census.accounts())) {
                 return false;
             }
             taken++;
@@ -94,12 +97,23 @@ class RoomTest {
         assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
     }
 
+    /** No shard holds 75,000 bids for each of two hundred accounts, and nothing tells the honest hundred from the others. */
+    @ParameterizedTest
+    @CsvSource({"21, 100", "15, 1000"})
+    void aHundredWithAllTheMoneyInTheWorldCostOnlyTheBusiestTradersAnyBid(int validators, int busiest) {
+        begin(validators, STANDARD_BIDS, Long.MAX_VALUE);
+        takeAllThereIs(GREEDY, 1_000 * DEPOSIT_CENTS, 1_000);
+        refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH);
+        assertThat(refused.length()).isLessThan(busiest);
+        assertThat(entries[0]).isGreaterThan(2_000);
+    }
+
     @Test
-    void aHundredThatPutDownRealDepositsStillLeaveEveryAccountItsFirstBids() {
+    void aHundredThatPutDownLessForEachBidCannotUseUpTheLargeTradersRoom() {
         begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
-        takeAllThereIs(GREEDY, DEPOSIT_CENTS, 1_000);
-        for (int bid = 0; bid < 15 * TRADERS; bid++) {
-            assertThat(place(bid % TRADERS, DEPOSIT_CENTS, BIDS_IN_A_BATCH)).isTrue();
+        takeAllThereIs(GREEDY, DEPOSIT_CENTS / 10, 1_000);
+        for (int bid = 0; bid < STANDARD_BIDS / 20; bid++) {
+            assertThat(place(0, DEPOSIT_CENTS, 1_000)).isTrue();
         }
     }
 
@@ -130,12 +144,15 @@ class RoomTest {
     }
 
     private int refusedOf(int bids, int bidsInABatch) {
-        int refused = 0;
+        int lost = 0;
         for (int bid = 0; bid < bids; bid++) {
             int trader = Math.min(TRADERS - 1, Math.abs(Arrays.binarySearch(shareUpTo, random.nextDouble()) + 1));
-            refused += place(trader, DEPOSIT_CENTS, bidsInABatch) ? 0 : 1;
+            if (!place(trader, DEPOSIT_CENTS, bidsInABatch)) {
+                refused.set(trader);
+                lost++;
+            }
         }
-        return refused;
+        return lost;
     }
 
     /** A client that is refused goes on to the next of its validators, and then to the others. */
