@@ -84,7 +84,8 @@ public final class Bids {
         this.accesses = new Accesses(trader, stage);
         this.courier = new Courier(store, bidding, accesses);
         this.lookups = new Lookups(trader, stage, auction.id(), shard, store, bidding, new NextAnswer<>());
-        this.dispatch = new Dispatch(trader, accesses, lookups, store, new Sealing(bidding.sealer(), auction.id(), shard));
+        this.dispatch =
+                new Dispatch(trader, accesses, lookups, store, new Sealing(bidding.sealer(), auction.id(), shard));
         this.placements = new Placements(trader, store);
         this.changes = new Changes(trader, store, dispatch, courier);
     }

@@ -2,8 +2,8 @@ package gavel.core.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -51,7 +51,12 @@ class RoomTest {
             double stake = census.stake(heldCents[account] + depositCents, entries[account] + 1);
             if (free <= 0
                     || !room.take(
-                            account, fundsCents[account] > 0, stake, first ? Allotment.FIRST_ENTRYS_WEIGHT : 1, free, census.accounts())) {
+                            account,
+                            fundsCents[account] > 0,
+                            stake,
+                            first ? Allotment.FIRST_ENTRYS_WEIGHT : 1,
+                            free,
+                            census.accounts())) {
                 return false;
             }
             taken++;
