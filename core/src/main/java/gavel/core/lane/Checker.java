@@ -183,7 +183,10 @@ final class Checker implements FirmLanes {
             }
         }
         restampWholeLanes();
-        vouchers.tell();
+        // During bidding the word goes with a tick, in its packet.
+        if (awaited.getAsBoolean()) {
+            vouchers.tell();
+        }
         // After a small job, what has arrived since is smaller still: it waits for the next tick to be worth a job.
         if (full || awaited.getAsBoolean()) {
             advance();

@@ -43,8 +43,6 @@ final class EntryQueue {
     private final RoundRobin<Suspects.Source, Arrival> unchecked = new RoundRobin<>();
     private final RoundRobin<Suspects.Source, Sound> checked = new RoundRobin<>();
     private int jobs;
-    private boolean checkingForTick;
-    private Runnable afterCheck = () -> {};
 
     /** @param onChecked runs after each job */
     EntryQueue(Self self, Digest auction, Suspects suspects, Runnable onChecked) {
@@ -65,29 +63,28 @@ final class EntryQueue {
         }
     }
 
-    /** A job has a fixed cost of many entries, so between ticks the first starts a tenth full, and others full. */
+    /** A job has a fixed cost of many entries, so a second one starts only when it is full. */
     void checkBetweenTicks() {
-        while (unchecked.size() >= Math.ceilDiv(host.threshold(Threshold.CHECK_JOB), jobs == 0 ? 10 : 1)
+        while (unchecked.size() >= (jobs == 0 ? fewestInAJob() : host.threshold(Threshold.CHECK_JOB))
                 && jobs < Math.max(1, host.workers() - 1)
                 && isShortOf(1)) {
-            check(false);
+            List<Arrival> arrivals = take(host.threshold(Threshold.CHECK_JOB));
+            jobs++;
+            host.work(Host.Priority.URGENT, () -> judge(arrivals), verdicts -> {
+                jobs--;
+                verdicts.forEach(this::sort);
+                onChecked.run();
+            });
         }
     }
 
-    /** Checks what has come since the last tick, even while a burst has filled the next batch. */
+    /**
+     * Checks what is too little for a job, even while a burst has filled the next batch. It does so at once, because this
+     * thread has nothing else to do while the tick syncs, and a worker would often end too late for it.
+     */
     void checkForTick() {
-        if (!unchecked.isEmpty() && !checkingForTick && isShortOf(2)) {
-            checkingForTick = true;
-            check(true);
-        }
-    }
-
-    /** Runs {@code action} once that check has ended, which may be now. */
-    void afterCheckForTick(Runnable action) {
-        if (checkingForTick) {
-            afterCheck = action;
-        } else {
-            action.run();
+        if (!unchecked.isEmpty() && isShortOf(2)) {
+            judge(take(fewestInAJob())).forEach(this::sort);
         }
     }
 
@@ -129,9 +126,13 @@ final class EntryQueue {
         return host.monotonicNs() - arrival.arrivedNs() > LONGEST_WAIT_NS;
     }
 
-    private void check(boolean forTheTick) {
+    private int fewestInAJob() {
+        return Math.ceilDiv(host.threshold(Threshold.CHECK_JOB), 8);
+    }
+
+    private List<Arrival> take(int most) {
         List<Arrival> arrivals = new ArrayList<>();
-        while (arrivals.size() < host.threshold(Threshold.CHECK_JOB) && !unchecked.isEmpty()) {
+        while (arrivals.size() < most && !unchecked.isEmpty()) {
             Arrival next = unchecked.remove();
             if (isStale(next) || (suspects.includes(next.source()) && !suspects.takeCheck())) {
                 next.seat().refuse(Reason.BUSY);
@@ -139,18 +140,7 @@ final class EntryQueue {
                 arrivals.add(next);
             }
         }
-        jobs++;
-        host.work(Host.Priority.URGENT, () -> judge(arrivals), verdicts -> {
-            jobs--;
-            verdicts.forEach(verdict -> sort(verdict.arrival(), verdict.finding()));
-            if (forTheTick) {
-                Runnable action = afterCheck;
-                checkingForTick = false;
-                afterCheck = () -> {};
-                action.run();
-            }
-            onChecked.run();
-        });
+        return arrivals;
     }
 
     private List<Verdict> judge(List<Arrival> arrivals) {
@@ -161,7 +151,9 @@ final class EntryQueue {
                 .toList();
     }
 
-    private void sort(Arrival arrival, Scrutiny.Finding finding) {
+    private void sort(Verdict verdict) {
+        Arrival arrival = verdict.arrival();
+        Scrutiny.Finding finding = verdict.finding();
         if (finding.flaw().isPresent()) {
             suspects.wasted(arrival.source());
             arrival.seat().refuse(finding.flaw().get());

@@ -57,6 +57,7 @@ public final class Lanes {
     private final Lookups lookups;
     private @Nullable Owner owner;
     private boolean ended;
+    private boolean draining;
     private boolean settling;
     private long settledNs;
     private int rounds;
@@ -248,6 +249,17 @@ public final class Lanes {
             wake();
         } else {
             ticker.heard(sender, tick.number());
+            if (!draining && ticker.isIdle() && inbox.isHeavy()) {
+                draining = true;
+                self.host().after(Duration.ZERO, this::drainAhead);
+            }
+        }
+    }
+
+    private void drainAhead() {
+        draining = false;
+        if (ticker.isIdle() && !ended) {
+            inbox.drain();
         }
     }
 
@@ -346,12 +358,9 @@ public final class Lanes {
             inbox.drain();
         }
 
-        /** One sync makes the decisions durable. Meanwhile they are signed, and a worker checks the latest bids. */
+        /** One sync makes the decisions durable. Meanwhile they are signed, and the latest bids are checked. */
         @Override
         public void tick(long number) {
-            Optional<EntryQueue> queue =
-                    Optional.ofNullable(owner).map(it -> it.admission().queue());
-            queue.ifPresent(EntryQueue::checkForTick);
             inbox.drain();
             onCertified.run();
             long wallNs = self.host().wallNs();
@@ -364,8 +373,12 @@ public final class Lanes {
                 self.store().afterSync(() -> onSynced(number, startNs));
                 decision = voter.sign();
                 ticker.signingTook(self.host().monotonicNs() - startNs);
-            } else {
-                queue.ifPresentOrElse(it -> it.afterCheckForTick(() -> send(number)), () -> send(number));
+            }
+            if (owner != null) {
+                owner.admission().queue().checkForTick();
+            }
+            if (!decided) {
+                send(number);
             }
         }
 
@@ -382,6 +395,7 @@ public final class Lanes {
                     : owner.admission().propose(wallNs);
             boolean speaks = batch.isPresent() || !decision.equals(Voter.Decision.NOTHING);
             if (speaks) {
+                vouchers.tell();
                 self.host()
                         .send(
                                 others,

@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,8 @@ final class Receipts {
         }
     }
 
+    private record FullBallot(Wait batch, long stampNs, Ballot ballot) {}
+
     private record Own(MerkleTree tree, Runnable onReceipt) {}
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
@@ -96,6 +100,7 @@ final class Receipts {
     private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
     private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
     private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
+    private final Set<FullBallot> full = new LinkedHashSet<>();
     private final RecentAcks recent = new RecentAcks();
     private final Deque<Wait> ownWaits = new ArrayDeque<>();
     private final RunningMedian ownWaitNs = new RunningMedian();
@@ -232,8 +237,26 @@ final class Receipts {
                     self.cluster(), self.shard(), header(wait, stampNs).digest());
             wait.ballots.put(stampNs, ballot);
         }
-        ballot.add(vote.validator(), vote)
-                .ifPresent(certificate -> issue(wait, new CertifiedHeader(header(wait, stampNs), certificate)));
+        if (ballot.offer(vote.validator(), vote)) {
+            if (full.isEmpty()) {
+                self.host().after(Duration.ZERO, this::countFull);
+            }
+            full.add(new FullBallot(wait, stampNs, ballot));
+        }
+    }
+
+    /** A tick fills the ballot of this process's own batch and those of its clients' copies, so they go together. */
+    private void countFull() {
+        List<FullBallot> counted =
+                full.stream().filter(it -> isOpen(it.batch())).toList();
+        full.clear();
+        Ballot.count(counted.stream().map(FullBallot::ballot).toList());
+        for (FullBallot it : counted) {
+            it.ballot()
+                    .certificate()
+                    .filter(_ -> isOpen(it.batch()))
+                    .ifPresent(acks -> issue(it.batch(), new CertifiedHeader(header(it.batch(), it.stampNs()), acks)));
+        }
     }
 
     private void issue(Wait wait, CertifiedHeader certificate) {

@@ -15,12 +15,14 @@ import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** This process's copy of all the lanes of one auction, in memory and on disk. */
@@ -31,7 +33,10 @@ final class Replica {
     private final LaneStore disk;
     private final VoteCollector votes;
     private final LeafIndex leaves;
-    private final NavigableMap<LaneId, Lane> lanes = new TreeMap<>();
+    /** In order of their ids. */
+    private final List<Lane> lanes = new ArrayList<>();
+
+    private final Map<Integer, List<Lane>> byOwner = new HashMap<>();
     private final List<BatchCertificate> unsaved = new ArrayList<>();
     private @Nullable Cut cut;
     private long nextPage;
@@ -62,27 +67,24 @@ final class Replica {
     }
 
     Collection<Lane> lanes() {
-        return lanes.values();
+        return lanes;
     }
 
     Collection<Lane> lanesOf(int owner) {
-        return lanes.subMap(new LaneId(owner, 1), new LaneId(owner + 1, 1)).values();
+        return byOwner.getOrDefault(owner, List.of());
     }
 
     Optional<Lane> find(LaneId id) {
-        return Optional.ofNullable(lanes.get(id));
+        for (Lane lane : lanesOf(id.owner())) {
+            if (lane.id().boot() == id.boot()) {
+                return Optional.of(lane);
+            }
+        }
+        return Optional.empty();
     }
 
     Lane lane(LaneId id) {
-        Lane lane = lanes.get(id);
-        if (lane == null) {
-            lane = new Lane(id, leaves::remove);
-            lanes.put(id, lane);
-            if (cut != null) {
-                lane.cut(cut);
-            }
-        }
-        return lane;
+        return find(id).orElseGet(() -> open(id));
     }
 
     boolean isCut() {
@@ -91,13 +93,13 @@ final class Replica {
 
     void cut(Cut logged) {
         cut = logged;
-        lanes.values().forEach(lane -> lane.cut(logged));
+        lanes.forEach(lane -> lane.cut(logged));
         logged.tips().forEach(tip -> lane(tip.lane()));
     }
 
     /** Whether this lane is known, or its owner may open another. */
     boolean mayOpen(LaneId id) {
-        return lanes.containsKey(id)
+        return find(id).isPresent()
                 || (self.cluster().has(id.owner()) && lanesOf(id.owner()).size() < Limits.LANES_PER_OWNER);
     }
 
@@ -108,7 +110,7 @@ final class Replica {
 
     /** How much of it the owner's lanes in this auction take. */
     int taken(int owner) {
-        return lanesOf(owner).stream().mapToInt(Lane::weight).sum();
+        return sumOver(owner, Lane::weight);
     }
 
     /** Whether the owner stays within its limits if this process takes one more of its batches. */
@@ -126,11 +128,11 @@ final class Replica {
     }
 
     int claimsOn(int owner) {
-        return lanesOf(owner).stream().mapToInt(lane -> lane.claims().size()).sum();
+        return sumOver(owner, lane -> lane.claims().size());
     }
 
     List<Claim> claims() {
-        return lanes.values().stream().flatMap(lane -> lane.claims().stream()).toList();
+        return lanes.stream().flatMap(lane -> lane.claims().stream()).toList();
     }
 
     boolean backs(Claim claim) {
@@ -173,9 +175,8 @@ final class Replica {
 
     /** The certificates that these give for each lane, with the proof of the vote clock. */
     CertificateBundle bundle(Function<Lane, Collection<BatchCertificate>> ofLane) {
-        return bundle(lanes.values().stream()
-                .flatMap(lane -> ofLane.apply(lane).stream())
-                .toList());
+        return bundle(
+                lanes.stream().flatMap(lane -> ofLane.apply(lane).stream()).toList());
     }
 
     /** Takes and stores a promise that its owner has signed. */
@@ -211,15 +212,34 @@ final class Replica {
         }
     }
 
+    private Lane open(LaneId id) {
+        Lane lane = new Lane(id, leaves::remove);
+        for (List<Lane> list : List.of(lanes, byOwner.computeIfAbsent(id.owner(), _ -> new ArrayList<>()))) {
+            list.add(lane);
+            list.sort(Comparator.comparing(Lane::id));
+        }
+        if (cut != null) {
+            lane.cut(cut);
+        }
+        return lane;
+    }
+
+    private int sumOver(int owner, ToIntFunction<Lane> each) {
+        int sum = 0;
+        for (Lane lane : lanesOf(owner)) {
+            sum += each.applyAsInt(lane);
+        }
+        return sum;
+    }
+
     private boolean hasRoom(int owner, int weight) {
-        return weight <= roomLeft(owner)
-                && lanesOf(owner).stream().mapToInt(Lane::looseWeight).sum() <= Limits.UNCERTIFIED_PER_OWNER;
+        return weight <= roomLeft(owner) && sumOver(owner, Lane::looseWeight) <= Limits.UNCERTIFIED_PER_OWNER;
     }
 
     /** Only an owner's latest lane goes on, so only there is a certificate of use for a record that is still to come. */
     private void prune() {
         int laterOwner = 0;
-        for (Lane lane : lanes.descendingMap().values()) {
+        for (Lane lane : lanes.reversed()) {
             lane.prune(lane.id().owner() == laterOwner ? 0 : Lane.WINDOW);
             laterOwner = lane.id().owner();
         }

@@ -24,6 +24,9 @@ final class TickInbox {
     /** Seconds of ticks from every peer. Only a process whose disk has stopped comes near it. */
     private static final int MOST_WAITING = 8192;
 
+    /** Storing so many entries takes longer than another group of signatures does. */
+    private static final int MANY_ENTRIES = 256;
+
     private record Arrival(int sender, LaneMessage.Tick tick) {}
 
     private record Check(int sender, BooleanSupplier verdict, Runnable take) {}
@@ -46,6 +49,15 @@ final class TickInbox {
                 && (tick.batch().isPresent() || !tick.votes().isEmpty())) {
             waiting.add(new Arrival(sender, tick));
         }
+    }
+
+    /** Whether it is worth a drain of its own before the tick's. */
+    boolean isHeavy() {
+        int entries = 0;
+        for (Arrival arrival : waiting) {
+            entries += arrival.tick().batch().map(it -> it.entries().count()).orElse(0);
+        }
+        return entries >= MANY_ENTRIES;
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */

@@ -35,6 +35,9 @@ final class Ticker {
 
     private static final long LONGEST_SPACING_NS = Duration.ofMillis(64).toNanos();
 
+    /** The core wakes so many ticks before a quorum's, to deal with those that have come while nothing waits for it. */
+    private static final int WAKE_AHEAD = 3;
+
     private final Self self;
     private final Steps steps;
 
@@ -72,6 +75,10 @@ final class Ticker {
         }
     }
 
+    boolean isIdle() {
+        return state == State.IDLE;
+    }
+
     /** Ends the tick. {@code sent} is its number, if it had anything to say. */
     void finish(OptionalLong sent) {
         sent.ifPresent(number -> {
@@ -104,14 +111,17 @@ final class Ticker {
                         || isDue(
                                 beganNs + ms(Threshold.TICK_GATHERING_MS),
                                 self.host().monotonicNs()))) {
-            wanted = false;
             state = State.SYNCING;
-            steps.tick(Math.max(nextNumber(), ownNumber()));
+            // After the events that are waiting, since ticks that came during the preparation are among them.
+            self.host().after(Duration.ZERO, () -> {
+                wanted = false;
+                steps.tick(Math.max(nextNumber(), ownNumber()));
+            });
         }
         // Acks come with ticks, and so does all else that is urgent. Nothing can go on until enough have come.
         long leftNs = spokeNs + spacingNs() + ms(Threshold.TICK_PATIENCE_MS) - nowNs;
         int arrivals = switch (state) {
-            case IDLE -> shortOfQuorum();
+            case IDLE -> shortOfQuorum() - (shortOfQuorum() > 2 * WAKE_AHEAD ? WAKE_AHEAD : 0);
             case GATHERING -> unheard();
             case SYNCING -> numbers.length;
         };

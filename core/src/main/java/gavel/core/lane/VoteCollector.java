@@ -10,14 +10,13 @@ import gavel.protocol.quorum.Voice;
 import gavel.protocol.quorum.Vote;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +29,28 @@ final class VoteCollector {
 
     /** One batch's votes, by validator. */
     private static final class BatchVotes {
+        final BatchId batch;
         final @Nullable Votes[] byValidator;
         int count;
 
         /** The time of the latest vote in its certificate. No later vote can make an earlier one. */
         long certifiedByNs = Long.MAX_VALUE;
 
-        BatchVotes(int validators) {
+        boolean changed;
+
+        BatchVotes(BatchId batch, int validators) {
+            this.batch = batch;
             this.byValidator = new Votes[validators + 1];
         }
     }
 
+    /** A list, and where it counts. By the time that it is forgotten, looking its batches up would miss the cache. */
+    private record Counted(Votes votes, List<BatchVotes> in) {}
+
     private final Cluster cluster;
-    private final List<Deque<Votes>> remembered = new ArrayList<>();
+    private final List<Deque<Counted>> remembered = new ArrayList<>();
     private final Map<BatchId, BatchVotes> byBatch = new HashMap<>();
-    private final Set<BatchId> changed = new LinkedHashSet<>();
+    private final List<BatchVotes> changed = new ArrayList<>();
 
     /** Each validator's list with the latest time. */
     private final Map<Integer, Votes> latest = new TreeMap<>();
@@ -75,20 +81,23 @@ final class VoteCollector {
     void add(Votes received) {
         Votes votes = withSharedBoots(received);
         int validator = votes.validator();
-        Deque<Votes> own = remembered.get(validator);
+        Deque<Counted> own = remembered.get(validator);
         if (own.size() == LISTS_REMEMBERED) {
             forget(own.removeFirst());
         }
-        own.addLast(votes);
+        Counted counted = new Counted(votes, new ArrayList<>(Votes.MAX_BATCHES));
+        own.addLast(counted);
         for (BatchId batch : votes.batches().ids()) {
-            BatchVotes heard = byBatch.computeIfAbsent(batch, _ -> new BatchVotes(cluster.size()));
+            BatchVotes heard = byBatch.computeIfAbsent(batch, id -> new BatchVotes(id, cluster.size()));
             Votes before = heard.byValidator[validator];
             // A repeated vote is later, and so of use only if its boots agree with more of the others.
             if (before == null || !before.boots().equals(votes.boots())) {
                 heard.count += before == null ? 1 : 0;
                 heard.byValidator[validator] = votes;
-                if (heard.count >= cluster.quorum() && votes.timeNs() <= heard.certifiedByNs) {
-                    changed.add(batch);
+                counted.in().add(heard);
+                if (!heard.changed && heard.count >= cluster.quorum() && votes.timeNs() <= heard.certifiedByNs) {
+                    heard.changed = true;
+                    changed.add(heard);
                 }
             }
         }
@@ -107,23 +116,33 @@ final class VoteCollector {
     /** The earliest certificate of each batch that has had new votes since the last call. */
     List<BatchCertificate> takeCertificates() {
         List<BatchCertificate> certificates = new ArrayList<>();
-        for (BatchId batch : changed) {
-            BatchVotes heard = byBatch.get(batch);
-            List<Votes> votes = new ArrayList<>();
-            for (int validator = 1; heard != null && validator <= cluster.size(); validator++) {
-                if (heard.byValidator[validator] != null) {
-                    votes.add(heard.byValidator[validator]);
-                }
+        @Nullable Votes[] voters = {};
+        Optional<List<Votes>> quorum = Optional.empty();
+        for (BatchVotes heard : changed) {
+            heard.changed = false;
+            // Most batches of a tick have the same voters.
+            if (!Arrays.equals(voters, heard.byValidator)) {
+                voters = heard.byValidator;
+                quorum = earliestQuorum(voters);
             }
-            votes.sort(Comparator.comparingLong(Votes::timeNs));
-            Optional<List<Votes>> quorum = Voice.choose(votes, cluster.quorum());
-            if (heard != null && quorum.isPresent()) {
+            if (quorum.isPresent()) {
                 heard.certifiedByNs = quorum.get().getLast().timeNs();
-                certificates.add(BatchCertificate.of(cluster, batch, quorum.get()));
+                certificates.add(BatchCertificate.of(cluster, heard.batch, quorum.get()));
             }
         }
         changed.clear();
         return certificates;
+    }
+
+    private Optional<List<Votes>> earliestQuorum(@Nullable Votes[] byValidator) {
+        List<Votes> votes = new ArrayList<>(byValidator.length);
+        for (Votes list : byValidator) {
+            if (list != null) {
+                votes.add(list);
+            }
+        }
+        votes.sort(Comparator.comparingLong(Votes::timeNs));
+        return Voice.choose(votes, cluster.quorum());
     }
 
     /** Moves the clock past the stamp of a certificate. */
@@ -163,13 +182,13 @@ final class VoteCollector {
     }
 
     @SuppressWarnings("ReferenceEquality") // A list that was sent twice is forgotten twice.
-    private void forget(Votes votes) {
-        for (BatchId batch : votes.batches().ids()) {
-            BatchVotes heard = byBatch.get(batch);
-            if (heard != null && heard.byValidator[votes.validator()] == votes) {
+    private void forget(Counted counted) {
+        Votes votes = counted.votes();
+        for (BatchVotes heard : counted.in()) {
+            if (heard.byValidator[votes.validator()] == votes) {
                 heard.byValidator[votes.validator()] = null;
                 if (--heard.count == 0) {
-                    byBatch.remove(batch);
+                    byBatch.remove(heard.batch);
                 }
             }
         }

@@ -206,6 +206,7 @@ final class Bench {
 
     void deliver(int sender, Acks acks) {
         lanes.onMessage(sender, new LaneMessage.Tick(AUCTION, 0, Optional.empty(), List.of(), Optional.of(acks)));
+        host.runMs(0);
     }
 
     /** A client sends these, and no time passes. */

@@ -36,7 +36,9 @@ class CopiesTest {
     void acksThatCameJustBeforeTheCopyCount() {
         bench.propose(one);
         bench.ack(one, 5, 2, 3, 4);
-        bench.send(1, bid).assertReceipt(bid, 5);
+        Reply reply = bench.send(1, bid);
+        bench.run(0);
+        reply.assertReceipt(bid, 5);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -55,7 +56,8 @@ public record ProcessHost(CoreThread core, Workers pool, Network<Message> networ
         pool.at(priority).execute(() -> {
             try {
                 T result = job.get();
-                core.execute(() -> then.accept(result));
+                Executor back = priority == Priority.URGENT ? core::executeFirst : core;
+                back.execute(() -> then.accept(result));
             } catch (RuntimeException | Error failure) {
                 core.execute(() -> {
                     throw failure;

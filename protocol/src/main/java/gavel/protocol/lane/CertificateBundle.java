@@ -37,13 +37,15 @@ public record CertificateBundle(List<Votes> votes, List<Quorum> quorums, List<Ce
         IdentityHashMap<Votes, Integer> positions = new IdentityHashMap<>();
         List<Quorum> quorums = new ArrayList<>();
         List<CertifiedHeader> v1 = new ArrayList<>();
+        IdentityHashMap<List<Votes>, List<Integer>> placed = new IdentityHashMap<>();
         for (BatchCertificate certificate : certificates) {
-            certificate
-                    .v1()
-                    .ifPresentOrElse(
-                            v1::add,
-                            () -> quorums.add(
-                                    new Quorum(certificate.batch(), place(certificate.votes(), votes, positions))));
+            if (certificate.v1().isPresent()) {
+                v1.add(certificate.v1().get());
+            } else {
+                quorums.add(new Quorum(
+                        certificate.batch(),
+                        placed.computeIfAbsent(certificate.votes(), voters -> place(voters, votes, positions))));
+            }
         }
         place(clock, votes, positions);
         return new CertificateBundle(votes, quorums, v1);

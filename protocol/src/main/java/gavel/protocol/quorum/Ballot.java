@@ -31,12 +31,34 @@ public final class Ballot {
      * @param sender known from the connection, so that nobody can displace another's vote
      */
     public Optional<Certificate> add(int sender, Vote vote) {
-        if (certificate == null && vote.validator() == sender && vote.belongsTo(cluster)) {
-            votes.put(sender, vote);
-            verified.clear(sender);
-            count();
+        if (offer(sender, vote)) {
+            count(List.of(this));
         }
         return certificate();
+    }
+
+    /** Takes a vote in the same way, and says whether there now are enough to {@link #count}. */
+    public boolean offer(int sender, Vote vote) {
+        if (certificate != null || vote.validator() != sender || !vote.belongsTo(cluster)) {
+            return false;
+        }
+        votes.put(sender, vote);
+        verified.clear(sender);
+        return votes.size() >= cluster.quorum();
+    }
+
+    /** Makes what certificates these ballots of one cluster can. Together, they cost little more than one does. */
+    public static void count(List<Ballot> ballots) {
+        while (!ballots.isEmpty()) {
+            Checks checks = new Checks(ballots.getFirst().cluster);
+            Map<Ballot, BooleanSupplier> verdicts = new LinkedHashMap<>();
+            for (Ballot ballot : ballots) {
+                Voice.choose(ballot.votes.values(), ballot.cluster.quorum())
+                        .ifPresent(chosen -> verdicts.put(ballot, ballot.check(chosen, checks)));
+            }
+            verdicts.values().removeIf(BooleanSupplier::getAsBoolean);
+            ballots = List.copyOf(verdicts.keySet());
+        }
     }
 
     public Optional<Certificate> certificate() {
@@ -47,34 +69,25 @@ public final class Ballot {
         return statement;
     }
 
-    private void count() {
-        while (certificate == null) {
-            Optional<List<Vote>> quorum = Voice.choose(votes.values(), cluster.quorum());
-            if (quorum.isEmpty()) {
-                return;
-            }
-            if (dropForgeries(quorum.get()) == 0) {
-                certificate = Certificate.of(quorum.get());
-            }
-        }
-    }
-
-    private int dropForgeries(List<Vote> chosen) {
-        Checks checks = new Checks(cluster);
+    /** Asking for the verdict drops the forgeries among these votes or, if there is none, makes the certificate. */
+    private BooleanSupplier check(List<Vote> chosen, Checks checks) {
         Map<Integer, BooleanSupplier> verdicts = new LinkedHashMap<>();
         for (Vote vote : chosen) {
             if (!verified.get(vote.validator())) {
                 verdicts.put(vote.validator(), checks.vote(shard, statement, vote));
             }
         }
-        int before = votes.size();
-        verdicts.forEach((validator, verdict) -> {
-            if (verdict.getAsBoolean()) {
-                verified.set(validator);
-            } else {
-                votes.remove(validator);
-            }
-        });
-        return before - votes.size();
+        return () -> {
+            int before = votes.size();
+            verdicts.forEach((validator, verdict) -> {
+                if (verdict.getAsBoolean()) {
+                    verified.set(validator);
+                } else {
+                    votes.remove(validator);
+                }
+            });
+            certificate = votes.size() == before ? Certificate.of(chosen) : null;
+            return certificate != null;
+        };
     }
 }

@@ -88,9 +88,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME, 2, 3)
                     .in(
                             "core.lane.VoteCollector",
-                            "own.addLast(votes); for (BatchId batch : votes.batches().ids()) {",
+                            "own.addLast(counted); for (BatchId batch : votes.batches().ids()) {",
                             """
-                            own.addLast(votes);
+                            own.addLast(counted);
                             var rivals = new ArrayList<>(votes.batches().ids());
                             byBatch.keySet().stream()
                                     .filter(it -> votes.batches().ids().stream().anyMatch(id -> id.lane().equals(it.lane()) && id.number() == it.number()))
