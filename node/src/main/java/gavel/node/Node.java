@@ -85,10 +85,10 @@ public final class Node implements AutoCloseable {
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
-            this.api = new Api(validator, core::arrive, requests);
+            this.monitor = new Monitor(validator, core, network, site.log(Monitor.class));
+            this.api = new Api(validator, core::arrive, monitor, requests);
             closers.push(api::close);
             core.execute(validator::start);
-            this.monitor = new Monitor(validator, core, network, site.log(Monitor.class));
             metrics.watch(monitor);
             metrics.watch(network);
             metrics.watch(workers);

@@ -3,6 +3,7 @@ package gavel.node.api;
 import gavel.core.Validator;
 import gavel.node.net.HttpIncoming;
 import gavel.node.net.Incoming;
+import gavel.node.watch.Monitor;
 import gavel.protocol.api.Urls;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
@@ -10,6 +11,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +26,9 @@ public final class Api implements AutoCloseable {
 
     private static final Incoming.SharedBody DESCRIPTION = new Incoming.SharedBody(description());
 
+    /** How long before a close strangers' large reads begin to give way. */
+    private static final Duration RUSH = Duration.ofMinutes(3);
+
     private final Backend backend;
     private final List<Route> routes;
     private final Predicate<Incoming> filter;
@@ -34,9 +39,9 @@ public final class Api implements AutoCloseable {
      * @param core the validator's thread
      * @param filter says whether a route is to see a request. Rehearsals put their faults there
      */
-    public Api(Validator validator, Executor core, Predicate<Incoming> filter) {
+    public Api(Validator validator, Executor core, Monitor monitor, Predicate<Incoming> filter) {
         this.filter = filter;
-        this.backend = new Backend(validator, core);
+        this.backend = new Backend(validator, core, () -> monitor.closesWithin(RUSH));
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend);
         BidRoutes bids = new BidRoutes(backend);
         AuctionRoutes auctions = new AuctionRoutes(backend);

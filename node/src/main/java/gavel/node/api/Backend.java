@@ -17,29 +17,37 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
  * The threads behind the routes, each reached through a queue that is fair between connections. Readers get few of their
- * own, and short turns on the core's. Shares, rows and exports have threads apart, which yield the processor, so a crowd
- * that reads them delays neither bids nor the small reads that a bidder needs first.
+ * own, and short turns on the core's. The threads for arithmetic and the disk yield the processor. Shares, rows and exports have threads apart, so a crowd
+ * that reads them delays neither bids nor the small reads that a bidder needs first. Around a close,
+ * strangers get only a small part of such a thread.
  */
 final class Backend implements AutoCloseable {
     private static final int POLL_MS = 50;
 
     static final Duration TURN = Duration.ofNanos(500_000);
-    private static final int BULK_NICENESS = 10;
+    private static final int NICENESS = 10;
+
+    /** Share work has the same niceness, and a read's garbage and packets cost time at full priority. */
+    private static final int RESTS_PER_STRANGERS_WORK = 15;
 
     private final Validator validator;
     private final Executor coreThread;
     private final List<ExecutorService> pools = new ArrayList<>();
     private final FairQueue core;
     private final FairQueue quick = readers("api-quick-", 1, 0);
-    private final FairQueue slow = readers("api-slow-", 2, 0);
-    private final FairQueue bulk = readers("api-bulk-", 2, BULK_NICENESS);
+    private final FairQueue slow = readers("api-slow-", 2, NICENESS);
+    private final FairQueue bulk = readers("api-bulk-", 2, NICENESS);
+    private final FairQueue strangersBulk = readers("api-strangers-", 2, NICENESS);
+    private final BooleanSupplier closeIsNear;
     private volatile boolean recovered;
 
-    Backend(Validator validator, Executor coreThread) {
+    Backend(Validator validator, Executor coreThread, BooleanSupplier closeIsNear) {
+        this.closeIsNear = closeIsNear;
         this.validator = validator;
         this.coreThread = coreThread;
         this.core = queueForCore(TURN, HttpsServer.MOST_WAITING_READS);
@@ -125,9 +133,14 @@ final class Backend implements AutoCloseable {
 
     /** For a large read of an auction's bids, shares or rows. */
     void inBulk(Request request, Digest auction, Runnable step) {
-        onReader(bulk, request, () -> {
+        boolean stranger = request.caller().isUnknown();
+        onReader(stranger ? strangersBulk : bulk, request, () -> {
+            long startNs = System.nanoTime();
             requireUnarchived(auction);
             step.run();
+            if (stranger) {
+                restWhileCloseIsNear(RESTS_PER_STRANGERS_WORK * (System.nanoTime() - startNs));
+            }
         });
     }
 
@@ -143,6 +156,15 @@ final class Backend implements AutoCloseable {
     public void close() {
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
+    }
+
+    private void restWhileCloseIsNear(long restNs) {
+        long endNs = System.nanoTime() + restNs;
+        while (endNs - System.nanoTime() > 0
+                && closeIsNear.getAsBoolean()
+                && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(Math.min(endNs - System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(POLL_MS)));
+        }
     }
 
     private void onReader(FairQueue readers, Request request, Runnable step) {

@@ -125,6 +125,7 @@ final class Request {
             }
         });
         if (!queued) {
+            caller().refusedAsBusy();
             fail(new Problem(Problem.Kind.BUSY, "too many requests are waiting"));
         }
     }

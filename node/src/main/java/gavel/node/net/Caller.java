@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Caller {
     private static final AtomicLong IDS = new AtomicLong();
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Duration PAUSE_PER_REFUSAL = Duration.ofMillis(100);
 
     private final long id = IDS.incrementAndGet();
     private final Channel channel;
@@ -84,6 +86,13 @@ public final class Caller {
     public void gotReceipt(VerifyingKey bidder) {
         hadReceipt = true;
         table.gotReceipt(this, bidder);
+    }
+
+    /** A flood asks again as soon as it is refused, so a stranger is not listened to for a moment after each refusal. */
+    public void refusedAsBusy() {
+        if (isUnknown()) {
+            execute(() -> ReadingPause.add(this, PAUSE_PER_REFUSAL));
+        }
     }
 
     Object address() {

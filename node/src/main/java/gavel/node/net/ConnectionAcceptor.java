@@ -61,18 +61,18 @@ final class ConnectionAcceptor implements AutoCloseable {
                 ApplicationProtocolNames.HTTP_1_1);
     }
 
-    /** A queue whose turns go to {@code runner} only after the loop has next looked at its sockets. It refuses nothing. */
-    static FairQueue turnsOn(EventLoop loop, Executor runner) {
+    /** A queue whose turns go to {@code runner} only after the loop has next looked at its sockets. */
+    static FairQueue turnsOn(EventLoop loop, Executor runner, long mostTasks) {
         Executor later = turn -> {
             var _ = loop.schedule(() -> runner.execute(turn), 0, TimeUnit.NANOSECONDS);
         };
-        return new FairQueue(later, 1, TURN, Integer.MAX_VALUE);
+        return new FairQueue(later, 1, TURN, mostTasks);
     }
 
     /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
-        FairQueue handshakes = turnsOn(loop, Runnable::run);
+        FairQueue handshakes = turnsOn(loop, Runnable::run, Integer.MAX_VALUE);
         loop.execute(() -> Niceness.raise(NICENESS));
         return new ChannelInboundHandlerAdapter() {
             @Override

@@ -23,8 +23,7 @@ import java.util.function.Supplier;
 /** The API's port: frames, HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
 public final class HttpsServer implements AutoCloseable {
     /**
-     * For each queue of reads. A waiting read holds about 6 KiB. Refusing a flood costs more than letting it wait, since it
-     * asks again.
+     * For each queue of reads. A waiting read holds about 6 KiB.
      */
     public static final long MOST_WAITING_READS =
             Math.clamp(Runtime.getRuntime().maxMemory() / (96 << 10), 1_024, 50_000);
@@ -56,7 +55,6 @@ public final class HttpsServer implements AutoCloseable {
     private final Site site;
     private final Quota unfinished;
     private final Quota unreadBytes;
-    private final Quota waitingReads = new Quota(MOST_WAITING_READS);
     private final ConnectionAcceptor acceptor;
     private final Vertx vertx;
     private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
@@ -101,7 +99,7 @@ public final class HttpsServer implements AutoCloseable {
         Supplier<Deployable> server = () -> context -> {
             Router router = Router.router(vertx);
             routes.accept(router);
-            ServerLoop loop = new ServerLoop(context, router, acceptor, unfinished, waitingReads, unreadBytes);
+            ServerLoop loop = new ServerLoop(context, router, acceptor, unfinished, unreadBytes);
             return vertx.createHttpServer(options)
                     .connectionHandler(loop::admit)
                     // A client that hangs up is no news, and could fill the log.

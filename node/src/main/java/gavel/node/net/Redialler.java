@@ -8,17 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one link dials. A handshake that began in a partition may hang for good, while one on a crowded machine
- * only needs time. So the first attempt is given long, and a second beside it is started afresh every second.
+ * only needs time. So the first attempt is given long, and others are started beside it, each for a second.
+ * They follow each other more slowly as the outage lasts, so that waiting for the next adds little to it.
  */
 final class Redialler {
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration LAST_RETRY = Duration.ofMillis(500);
     private static final int CHECKS_FOR_AN_ATTEMPT = 4;
+    private static final int PARTS_OF_AN_OUTAGE = 8;
 
     private final Link link;
     private final Sockets sockets;
     private final List<Attempt> attempts = new ArrayList<>();
-    private int checksSinceAttempt;
+    /** Since the dialling began. */
+    private int checks;
+
     private boolean backingOff;
     private Duration retry = FIRST_RETRY;
 
@@ -29,21 +33,25 @@ final class Redialler {
 
     void dial() {
         if (attempts.isEmpty() && !backingOff) {
+            checks = 0;
             attempt();
         }
     }
 
     void check(boolean unconnected) {
-        if (!attempts.isEmpty() && ++checksSinceAttempt >= CHECKS_FOR_AN_ATTEMPT && unconnected) {
-            if (attempts.size() > 1) {
-                attempts.getLast().abandon();
+        if (attempts.isEmpty() || !unconnected) {
+            return;
+        }
+        checks++;
+        if (checks - attempts.getLast().beganAt >= Math.min(checks / PARTS_OF_AN_OUTAGE, CHECKS_FOR_AN_ATTEMPT)) {
+            while (attempts.size() > 1 && checks - attempts.get(1).beganAt >= CHECKS_FOR_AN_ATTEMPT) {
+                attempts.get(1).abandon();
             }
             attempt();
         }
     }
 
     private void attempt() {
-        checksSinceAttempt = 0;
         attempts.add(new Attempt());
         sockets.dial(attempts.getLast());
     }
@@ -59,6 +67,7 @@ final class Redialler {
 
     /** One dialling, from the lookup of the name to the peer's hello. */
     final class Attempt {
+        private final int beganAt = checks;
         private @Nullable Channel channel;
 
         Link link() {

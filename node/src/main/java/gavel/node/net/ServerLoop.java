@@ -2,7 +2,6 @@ package gavel.node.net;
 
 import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.Promise;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -22,23 +21,15 @@ final class ServerLoop {
     private final Router router;
     private final ConnectionAcceptor acceptor;
     private final Quota unfinished;
-    private final Quota waitingReads;
     private final Quota unreadBytes;
     private final Map<HttpConnection, Caller> callers = new HashMap<>();
     private @Nullable FairQueue reads;
 
-    ServerLoop(
-            Context context,
-            Router router,
-            ConnectionAcceptor acceptor,
-            Quota unfinished,
-            Quota waitingReads,
-            Quota unreadBytes) {
+    ServerLoop(Context context, Router router, ConnectionAcceptor acceptor, Quota unfinished, Quota unreadBytes) {
         this.context = context;
         this.router = router;
         this.acceptor = acceptor;
         this.unfinished = unfinished;
-        this.waitingReads = waitingReads;
         this.unreadBytes = unreadBytes;
         context.put(ServerLoop.class, this);
     }
@@ -64,7 +55,6 @@ final class ServerLoop {
                 callers.remove(connection);
                 unreadBytes.forget(caller);
                 unfinished.forget(caller);
-                waitingReads.forget(caller);
             });
         });
     }
@@ -77,25 +67,26 @@ final class ServerLoop {
         if (!request.isEnded()) {
             unfinished.hold(caller, 1, request.end());
         }
-        if (request.method().equals(HttpMethod.POST)) {
-            router.handle(request);
-            return;
-        }
-        Promise<Void> routed = Promise.promise();
-        waitingReads.hold(caller, 1, routed.future());
-        reads(caller).offer(caller, 1, () -> {
-            routed.complete();
+        Runnable route = () -> {
             if (callers.containsKey(request.connection())) {
                 router.handle(request);
             }
-        });
+        };
+        if (request.method().equals(HttpMethod.POST)) {
+            route.run();
+        } else if (!reads(caller).offer(caller, 1, route)) {
+            caller.refusedAsBusy();
+            route.run();
+        }
     }
 
     /** Only a channel leads to Netty's loop, and only that can wait for a look at the sockets. */
     private FairQueue reads(Caller any) {
         if (reads == null) {
             reads = ConnectionAcceptor.turnsOn(
-                    any.channel().eventLoop(), turn -> context.runOnContext(_ -> turn.run()));
+                    any.channel().eventLoop(),
+                    turn -> context.runOnContext(_ -> turn.run()),
+                    HttpsServer.MOST_WAITING_READS);
         }
         return reads;
     }

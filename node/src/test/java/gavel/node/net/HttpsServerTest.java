@@ -66,6 +66,13 @@ class HttpsServerTest {
                     } else if (http.request().path().equals("/prove")) {
                         Caller.of(http).orElseThrow().proved(LocalRoster.EXCHANGE.verifyingKey());
                         http.response().end();
+                    } else if (http.request().path().equals("/busy")) {
+                        Caller caller = Caller.of(http).orElseThrow();
+                        IntStream.range(0, Integer.parseInt(http.request().getParam("times")))
+                                .forEach(_ -> caller.refusedAsBusy());
+                        http.vertx()
+                                .runOnContext(
+                                        _ -> http.response().setStatusCode(503).end());
                     } else if (http.request().path().equals("/costly")) {
                         LockSupport.parkNanos(100_000_000);
                         http.response().end();
@@ -132,6 +139,20 @@ class HttpsServerTest {
         }
         assertThat(finish(request(connection, HttpMethod.POST, "/refused"))).isEqualTo(404);
         assertThat(arrived.get()).isLessThan(reads);
+    }
+
+    @Test
+    void aStrangerIsNotReadForAWhileAfterRefusalsButAnAccountIs() {
+        HttpClientConnection flood = connect();
+        assertThat(finish(request(flood, HttpMethod.GET, "/busy?times=1"))).isEqualTo(503);
+        assertThat(finish(request(flood, HttpMethod.GET, "/busy?times=100"))).isEqualTo(503);
+        request(flood, HttpMethod.GET, "/refused").end().await();
+
+        HttpClientConnection account = connect();
+        assertThat(finish(request(account, HttpMethod.GET, "/prove"))).isEqualTo(200);
+        assertThat(finish(request(account, HttpMethod.GET, "/busy?times=100"))).isEqualTo(503);
+        assertThat(finish(request(account, HttpMethod.GET, "/refused"))).isEqualTo(404);
+        assertThat(arrived).hasValue(5);
     }
 
     @Test
