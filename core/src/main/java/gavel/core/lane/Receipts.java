@@ -17,13 +17,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +68,6 @@ final class Receipts {
         }
     }
 
-    private record FullBallot(Wait batch, long stampNs, Ballot ballot) {}
-
     private record Own(MerkleTree tree, Runnable onReceipt) {}
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
@@ -100,7 +96,7 @@ final class Receipts {
     private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
     private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
     private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
-    private final Set<FullBallot> full = new LinkedHashSet<>();
+    private final AckCounter counter;
     private final RecentAcks recent = new RecentAcks();
     private final Deque<Wait> ownWaits = new ArrayDeque<>();
     private final RunningMedian ownWaitNs = new RunningMedian();
@@ -112,6 +108,7 @@ final class Receipts {
         this.self = self;
         this.replica = replica;
         this.closeNs = closeNs;
+        this.counter = new AckCounter(self.host());
         this.brake = new ShareWorkBrake(self.host()::holdBackground);
     }
 
@@ -238,24 +235,11 @@ final class Receipts {
             wait.ballots.put(stampNs, ballot);
         }
         if (ballot.offer(vote.validator(), vote)) {
-            if (full.isEmpty()) {
-                self.host().after(Duration.ZERO, this::countFull);
-            }
-            full.add(new FullBallot(wait, stampNs, ballot));
-        }
-    }
-
-    /** A tick fills the ballot of this process's own batch and those of its clients' copies, so they go together. */
-    private void countFull() {
-        List<FullBallot> counted =
-                full.stream().filter(it -> isOpen(it.batch())).toList();
-        full.clear();
-        Ballot.count(counted.stream().map(FullBallot::ballot).toList());
-        for (FullBallot it : counted) {
-            it.ballot()
-                    .certificate()
-                    .filter(_ -> isOpen(it.batch()))
-                    .ifPresent(acks -> issue(it.batch(), new CertifiedHeader(header(it.batch(), it.stampNs()), acks)));
+            counter.add(ballot, wait.own != null, acks -> {
+                if (isOpen(wait)) {
+                    issue(wait, new CertifiedHeader(header(wait, stampNs), acks));
+                }
+            });
         }
     }
 
@@ -287,6 +271,9 @@ final class Receipts {
         long patienceNs = Math.max(usualNs(), ownAgeNs()) * 3 / 2;
         List<LaneMessage.Height> unacked = new ArrayList<>();
         for (Wait wait : List.copyOf(waits.values())) {
+            if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
+                continue;
+            }
             Optional<Miss> miss = miss(wait, nowNs, patienceNs, cutOff);
             boolean lasts = miss.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {

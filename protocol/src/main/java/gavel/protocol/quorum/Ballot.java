@@ -61,6 +61,14 @@ public final class Ballot {
         }
     }
 
+    /** The same votes, for another thread to count. */
+    public Ballot copy() {
+        Ballot copy = new Ballot(cluster, shard, statement);
+        copy.votes.putAll(votes);
+        copy.verified.or(verified);
+        return copy;
+    }
+
     public Optional<Certificate> certificate() {
         return Optional.ofNullable(certificate);
     }
