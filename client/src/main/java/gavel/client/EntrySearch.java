@@ -15,14 +15,21 @@ import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -35,191 +42,161 @@ final class EntrySearch {
     /** So few marks are listed at once, which saves the round trip that compares sums. */
     private static final int FEW_MARKS = 400;
 
-    /** Then it asks the rest too. It is short because a bid may be waiting for the search. */
+    /** Then it asks the rest too, or a busy one again. It is short because a bid may be waiting for the search. */
     private static final Duration PATIENCE = Duration.ofMillis(100);
 
-    private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
     private static final Duration LONGEST_STALL = Duration.ofSeconds(8);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Client client;
     private final Cluster cluster;
-    private final Links links;
     private final Digest auction;
     private final int shard;
     private final SigningKey key;
-    private final CompletableFuture<Entries> result = new CompletableFuture<>();
-
-    // These are under the search's lock. It is never taken on the event loop.
     private final Map<Digest, Entries> found = new LinkedHashMap<>();
-    private final Queue<Integer> unasked = new ArrayDeque<>();
-    private SlotMarks known;
-    private long advancedNs = System.nanoTime();
-    private boolean makingDo;
-    private int finished;
-    private int failed;
-    private int refused;
-    private String trouble = "the others did not answer in time";
+    private volatile SlotMarks known;
+    private volatile long advancedNs = System.nanoTime();
 
     EntrySearch(Client client, Digest auction, int shard, SigningKey key, Collection<Digest> knownSlots) {
         this.client = client;
         this.cluster = client.cluster();
-        this.links = client.links(shard);
         this.auction = auction;
         this.shard = shard;
         this.key = key;
         this.known = new SlotMarks(knownSlots.stream().mapToLong(SlotMarks::mark));
     }
 
-    CompletableFuture<Entries> start() {
-        var _ = CompletableFuture.supplyAsync(links::preference, links.loop()).thenAcceptAsync(this::begin);
-        later(PATIENCE, this::watch);
-        return result;
+    /** @param limit after which it makes do with fewer than a quorum */
+    CompletableFuture<Entries> start(Optional<Duration> limit) {
+        Links links = client.links(shard);
+        return CompletableFuture.supplyAsync(links::preference, links.loop())
+                .thenApplyAsync(
+                        order -> {
+                            ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+                            try {
+                                return search(order, limit, new ExecutorCompletionService<>(threads));
+                            } catch (InterruptedException e) {
+                                throw new CompletionException(e);
+                            } finally {
+                                threads.shutdownNow();
+                            }
+                        },
+                        Thread::startVirtualThread);
     }
 
-    synchronized CompletableFuture<Entries> startFor(Duration patience) {
-        makingDo = true;
-        return start().orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS).exceptionallyAsync(_ -> found());
-    }
-
-    private synchronized Entries found() {
-        return Entries.concat(List.copyOf(found.values()));
-    }
-
-    private synchronized void begin(List<Integer> order) {
-        unasked.addAll(order);
-        askMore(cluster.quorum());
-    }
-
-    private synchronized void watch() {
-        if (System.nanoTime() - advancedNs > LONGEST_STALL.toNanos()) {
-            giveUp();
-        } else {
-            askMore(cluster.size());
-            later(PATIENCE, this::watch);
+    private Entries search(List<Integer> order, Optional<Duration> limit, CompletionService<Integer> listings)
+            throws InterruptedException {
+        long startNs = System.nanoTime();
+        List<Throwable> failures = new ArrayList<>();
+        int asked = 0;
+        int finished = 0;
+        while (finished < cluster.quorum()
+                && failures.size() + (limit.isPresent() ? finished : cluster.quorum() - 1) < order.size()
+                && !hasPassed(LONGEST_STALL, advancedNs)
+                && limit.filter(it -> hasPassed(it, startNs)).isEmpty()) {
+            while (asked
+                    < (hasPassed(PATIENCE, startNs)
+                            ? order.size()
+                            : Math.min(order.size(), cluster.quorum() + failures.size()))) {
+                int validator = order.get(asked++);
+                var _ = listings.submit(() -> list(validator));
+            }
+            Future<Integer> listing = listings.poll(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+            if (listing != null && listing.state() == Future.State.SUCCESS) {
+                finished++;
+                advancedNs = System.nanoTime();
+            } else if (listing != null) {
+                failures.add(listing.exceptionNow());
+            }
+        }
+        if (finished < cluster.quorum() && limit.isEmpty()) {
+            throw tooFew(finished, failures);
+        }
+        synchronized (found) {
+            return Entries.concat(List.copyOf(found.values()));
         }
     }
 
-    private synchronized void askMore(int count) {
-        for (int i = 0; i < count && !unasked.isEmpty(); i++) {
-            int validator = unasked.remove();
-            BitSet groups = new BitSet();
-            groups.set(0, known.size() <= FEW_MARKS ? SlotMarks.GROUPS : 0);
-            later(Duration.ZERO, () -> ask(validator, groups));
+    /** Takes all that one validator holds, and returns its number. */
+    private int list(int validator) throws InterruptedException, ExecutionException {
+        // Those in which this validator may hold more, or none while its sums are wanted.
+        BitSet groups = new BitSet();
+        groups.set(0, known.size() <= FEW_MARKS ? SlotMarks.GROUPS : 0);
+        while (true) {
+            SlotMarks knownThen = known;
+            EntryQuestion.Body body = question(validator, knownThen, (BitSet) groups.clone());
+            byte[] signed = Wire.encode(EntryQuestion.sign(cluster, auction, key, body));
+            Reply reply = client.call(validator, shard, Call.post(Urls.ownEntries(auction), signed))
+                    .get();
+            if (reply.blamesRequest()) {
+                throw new ClusterException(true, reply.problem());
+            }
+            if (reply.isBusy()) {
+                Thread.sleep(PATIENCE);
+                continue;
+            }
+            Replies.OwnEntries answer = reply.as(Replies.OwnEntries.class);
+            boolean news = take(answer.entries());
+            if (groups.isEmpty()) {
+                groups.or(knownThen.differingGroups(answer.sums(), body.salt()));
+            } else if (!answer.more()) {
+                groups.andNot(BitSet.valueOf(body.groups()));
+            } else if (!news) {
+                Thread.sleep(PATIENCE);
+            }
+            if (groups.isEmpty()) {
+                return validator;
+            }
         }
     }
 
-    /** @param groups those in which this validator may hold more, or none while its sums are wanted */
-    private void ask(int validator, BitSet groups) {
-        BitSet listed = (BitSet) groups.clone();
-        SlotMarks all = known();
-        SlotMarks marks = all.within(listed);
+    /** About as many of the groups as fit one request. */
+    private static EntryQuestion.Body question(int validator, SlotMarks known, BitSet groups) {
+        SlotMarks marks = known.within(groups);
         while (marks.size() > Limits.KNOWN_MARKS) {
-            listed.clear(listed.length() - 1);
-            marks = marks.within(listed);
+            groups.clear(groups.length() - 1);
+            marks = marks.within(groups);
         }
-        var body = new EntryQuestion.Body(
-                validator, Times.nowNs(), RANDOM.nextLong(), listed.toByteArray(), marks.encode());
-        Call call = Call.post(Urls.ownEntries(auction), Wire.encode(EntryQuestion.sign(cluster, auction, key, body)));
-        var _ = client.call(validator, shard, call)
-                .thenAcceptAsync(reply -> weigh(body, groups, all, reply))
-                .exceptionallyAsync(error -> {
-                    fail("validator " + validator + ": " + Futures.cause(error).getMessage(), false);
-                    return null;
-                });
-    }
-
-    private void weigh(EntryQuestion.Body asked, BitSet groups, SlotMarks knownThen, Reply reply) {
-        if (reply.blamesRequest()) {
-            fail(reply.problem(), true);
-            return;
-        }
-        if (reply.isBusy()) {
-            later(BETWEEN_TRIES, () -> ask(asked.validator(), groups));
-            return;
-        }
-        Replies.OwnEntries answer = reply.as(Replies.OwnEntries.class);
-        boolean news = take(answer.entries());
-        if (groups.isEmpty()) {
-            groups.or(knownThen.differingGroups(answer.sums(), asked.salt()));
-        } else if (!answer.more()) {
-            groups.andNot(BitSet.valueOf(asked.groups()));
-        }
-        if (groups.isEmpty()) {
-            finish();
-        } else {
-            later(answer.more() && !news ? BETWEEN_TRIES : Duration.ZERO, () -> ask(asked.validator(), groups));
-        }
+        return new EntryQuestion.Body(
+                validator, Times.nowNs(), RANDOM.nextLong(), groups.toByteArray(), marks.encode());
     }
 
     /** Says whether any was new, and throws if one of those is not the account's. */
     private boolean take(Entries entries) {
         Reader.verified(entries, entries.count() <= Limits.OWN_ENTRIES);
-        SlotMarks before = known();
-        Entries news = Entries.concat(IntStream.range(0, entries.count())
-                .filter(i -> !before.has(SlotMarks.mark(entries.slot(auction, shard, i))))
-                .mapToObj(entries::only)
-                .toList());
-        if (news.count() == 0) {
+        Map<Digest, Entries> news = new LinkedHashMap<>();
+        IntStream.range(0, entries.count()).forEach(i -> news.put(entries.slot(auction, shard, i), entries.only(i)));
+        news.keySet().removeIf(slot -> known.has(SlotMarks.mark(slot)));
+        if (news.isEmpty()) {
             return false;
         }
-        keep(Reader.verified(
-                news,
-                IntStream.range(0, news.count()).allMatch(i -> news.key(i).equals(key.verifyingKey()))
-                        && news.wellSigned(auction, shard).cardinality() == news.count()));
+        Entries all = Entries.concat(List.copyOf(news.values()));
+        Reader.verified(
+                all,
+                news.values().stream().allMatch(entry -> entry.key(0).equals(key.verifyingKey()))
+                        && all.wellSigned(auction, shard).cardinality() == all.count());
+        synchronized (found) {
+            found.putAll(news);
+            known = known.plus(news.keySet().stream().mapToLong(SlotMarks::mark));
+        }
+        advancedNs = System.nanoTime();
         return true;
     }
 
-    private synchronized void keep(Entries news) {
-        List<Digest> slots = IntStream.range(0, news.count())
-                .mapToObj(i -> news.slot(auction, shard, i))
-                .toList();
-        for (int i = 0; i < slots.size(); i++) {
-            found.putIfAbsent(slots.get(i), news.only(i));
-        }
-        known = known.plus(slots.stream().mapToLong(SlotMarks::mark));
-        advancedNs = System.nanoTime();
-    }
-
-    private synchronized SlotMarks known() {
-        return known;
-    }
-
-    private synchronized void finish() {
-        advancedNs = System.nanoTime();
-        if (++finished == cluster.quorum()) {
-            result.complete(found());
-        } else if (finished + failed == cluster.size()) {
-            giveUp();
-        }
-    }
-
-    private synchronized void fail(String why, boolean refusal) {
-        trouble = why;
-        refused += refusal ? 1 : 0;
-        if (++failed + (makingDo ? finished : cluster.quorum() - 1) >= cluster.size()) {
-            giveUp();
-        } else {
-            askMore(1);
-        }
-    }
-
-    private synchronized void giveUp() {
-        result.completeExceptionally(new ClusterException(
-                refused >= cluster.overlap(),
+    private ClusterException tooFew(int finished, List<Throwable> failures) {
+        long refusals = failures.stream()
+                .filter(failure -> failure instanceof ClusterException it && it.isRefusal())
+                .count();
+        String trouble = failures.isEmpty()
+                ? "the others did not answer in time"
+                : Futures.cause(failures.getLast()).getMessage();
+        return new ClusterException(
+                refusals >= cluster.overlap(),
                 "%d validators must list the account's entries, and %d did (%s)"
-                        .formatted(cluster.quorum(), finished, trouble)));
+                        .formatted(cluster.quorum(), finished, trouble));
     }
 
-    private void later(Duration delay, Runnable step) {
-        CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS).execute(() -> {
-            try {
-                if (!result.isDone()) {
-                    step.run();
-                }
-            } catch (RuntimeException e) {
-                result.completeExceptionally(e);
-            }
-        });
+    private static boolean hasPassed(Duration time, long sinceNs) {
+        return System.nanoTime() - sinceNs >= time.toNanos();
     }
 }

@@ -288,13 +288,13 @@ public final class Reader {
      */
     public CompletableFuture<Entries> unknownEntries(
             Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start();
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start(Optional.empty());
     }
 
     /** The same, but without q validators' answers by then it gives what the others have shown, and so it never fails. */
     public CompletableFuture<Entries> unknownEntriesWithin(
             Duration patience, Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).startFor(patience);
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start(Optional.of(patience));
     }
 
     /**

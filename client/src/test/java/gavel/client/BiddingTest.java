@@ -29,21 +29,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class BiddingTest {
+class BiddingTest extends OnScriptedCluster {
     private static final Digest AUCTION = new Domain("test").hash("auction");
     private static final Duration LATER = Duration.ofMinutes(1);
 
     private final SecureRandom random = new SecureRandom();
-    private ScriptedCluster servers;
-    private Network network;
 
     enum Lie {
         SILENCE((_, _) -> {}),
@@ -63,18 +59,6 @@ class BiddingTest {
         Lie(BiConsumer<BiddingTest, Asked> answer) {
             this.answer = answer;
         }
-    }
-
-    @BeforeEach
-    void start() throws Exception {
-        servers = new ScriptedCluster();
-        network = new Network(servers.cluster);
-    }
-
-    @AfterEach
-    void stop() {
-        network.close();
-        servers.close();
     }
 
     @ParameterizedTest

@@ -19,28 +19,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class EntrySearchTest {
+class EntrySearchTest extends OnScriptedCluster {
     private static final SigningKey KEY = SigningKey.generate(new Random(1));
     private static final Digest AUCTION = new Digest(1, 2, 3, 4);
-
-    private ScriptedCluster servers;
-    private Network network;
-
-    @BeforeEach
-    void start() throws Exception {
-        servers = new ScriptedCluster();
-        network = new Network(servers.cluster);
-    }
-
-    @AfterEach
-    void stop() {
-        network.close();
-        servers.close();
-    }
 
     @Test
     void oneHolderInAQuorumIsEnoughAndAllPagesAreUnited() {

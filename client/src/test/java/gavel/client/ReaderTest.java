@@ -24,33 +24,22 @@ import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ReaderTest {
+class ReaderTest extends OnScriptedCluster {
     private static final SigningKey KEY = SigningKey.generate(new Random(1));
     private static final Duration SOON = Duration.ofSeconds(60);
     private static final AuctionInfo TRUE = info(Stage.CLOSED);
     private static final Listing LISTING = new Listing("day", 1, List.of(Listing.Lot.named("a")));
 
-    private ScriptedCluster servers;
-    private Network network;
     private Reader reader;
 
     @BeforeEach
-    void start() throws Exception {
-        servers = new ScriptedCluster();
-        network = new Network(servers.cluster);
+    void connect() {
         reader = network.client().reader();
-    }
-
-    @AfterEach
-    void stop() {
-        network.close();
-        servers.close();
     }
 
     @Test

@@ -142,10 +142,11 @@ abstract class Changing extends TraderAction {
         @Override
         Instruction one(String bid) {
             return (auction, bids) -> {
-                if (!bids.isUnknown(bid)) {
-                    return report(auction, bids.withdraw(bid));
+                Bids.Withdrawn either = bids.withdraw(BidName.of(bid));
+                if (either.unknown().isEmpty()) {
+                    return report(auction, either.bids().getFirst());
                 }
-                UnknownBid withdrawn = bids.withdrawUnknown(bid);
+                UnknownBid withdrawn = either.unknown().getFirst();
                 print(withdrawn, out -> out.println(BidCommand.line(withdrawn)));
                 return Exit.OK;
             };

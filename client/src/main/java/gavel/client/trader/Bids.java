@@ -168,25 +168,26 @@ public final class Bids {
     }
 
     /** Withdraws a bid, and with it every replacement that may reach a validator. Throws if it gets no receipt. */
+    public Withdrawn withdraw(BidName name) {
+        Sealed withdrawal = changes.withdraw(List.of(name), Progress.NONE).getFirst();
+        return store.locked(() -> {
+            if (store.receipt(withdrawal).isEmpty()) {
+                throw store.refusal(withdrawal)
+                        .map(reason ->
+                                new ClusterException(true, "the withdrawal was refused: " + reason.explanation()))
+                        .orElseGet(() -> new ClusterException(false, "the withdrawal has no receipt yet: try again"));
+            }
+            return withdrawn(List.of(withdrawal));
+        });
+    }
+
+    /** The same for a bid that this folder sealed. */
     public OwnBid withdraw(String which) {
-        if (isUnknown(which)) {
+        if (store.locked(() -> store.families().find(which).latestOwnBid().isEmpty())) {
             throw new IllegalArgumentException(
-                    "this bid was sealed in another copy of the folder: use withdrawUnknown");
+                    "this bid was sealed in another copy of the folder: withdraw it by a BidName");
         }
-        return withdrawOne(which).bids().getFirst();
-    }
-
-    /** Whether {@code which} names one of the {@link #unknownBids} that goes back to no bid of this folder. */
-    public boolean isUnknown(String which) {
-        return store.locked(() -> store.families().find(which).latestOwnBid().isEmpty());
-    }
-
-    /** {@link #withdraw} for a bid that {@link #isUnknown}. */
-    public UnknownBid withdrawUnknown(String which) {
-        Withdrawn withdrawn = withdrawOne(which);
-        return withdrawn.unknown().isEmpty()
-                ? UnknownBid.of(withdrawn.bids().getFirst())
-                : withdrawn.unknown().getFirst();
+        return withdraw(BidName.of(which)).bids().getFirst();
     }
 
     /** Sends again the latest instruction for each bid, if it has neither a receipt nor a refusal. It seals nothing. */
@@ -251,20 +252,6 @@ public final class Bids {
 
     void hear(AuctionInfo auction) {
         stage.hear(auction);
-    }
-
-    private Withdrawn withdrawOne(String which) {
-        Sealed withdrawal =
-                changes.withdraw(List.of(BidName.of(which)), Progress.NONE).getFirst();
-        return store.locked(() -> {
-            if (store.receipt(withdrawal).isEmpty()) {
-                throw store.refusal(withdrawal)
-                        .map(reason ->
-                                new ClusterException(true, "the withdrawal was refused: " + reason.explanation()))
-                        .orElseGet(() -> new ClusterException(false, "the withdrawal has no receipt yet: try again"));
-            }
-            return withdrawn(List.of(withdrawal));
-        });
     }
 
     private Withdrawn withdrawn(List<Sealed> withdrawals) {

@@ -83,7 +83,7 @@ record Dispatch(Trader trader, Accesses accesses, Lookups lookups, BidStore stor
             } catch (Mistakes _) {
                 // It is found again below, unless the account has been credited since.
             }
-            return draft(accesses.current(), planner);
+            accesses.forget();
         }
         return draft(accesses.recent(), planner);
     }

@@ -4,60 +4,19 @@ import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Client;
-import gavel.client.Network;
 import gavel.crypto.sign.SigningKey;
-import gavel.node.LocalRoster;
-import gavel.node.Node;
-import gavel.protocol.Cluster;
 import gavel.protocol.api.AccountProof;
 import gavel.protocol.api.Urls;
-import gavel.protocol.ledger.Instruction;
 import gavel.wire.Wire;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(90)
-class AccountProofTest {
-    private static final SigningKey ANNA = SigningKey.generate(new SecureRandom());
-    private static final List<Node> nodes = new ArrayList<>();
-    private static Cluster cluster;
-    private static Network network;
-
-    @BeforeAll
-    static void enrolAnna(@TempDir Path folder) throws Exception {
-        LocalRoster roster = LocalRoster.create(folder, 3, 2, 1);
-        cluster = roster.holdCeremony();
-        for (int validator = 1; validator <= cluster.size(); validator++) {
-            nodes.add(Node.start(roster.config(validator)));
-        }
-        network = new Network(cluster);
-        network.client()
-                .exchange(LocalRoster.EXCHANGE)
-                .order(new Instruction.Enrol(
-                        List.of(new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()))))
-                .join();
-        await(
-                "all have logged it",
-                () -> nodes.stream().allMatch(node -> node.health().logHeight() > 0));
-    }
-
-    @AfterAll
-    static void stop() {
-        network.close();
-        nodes.forEach(Node::close);
-    }
-
+class AccountProofTest extends OnFourNodes {
     @Test
     void aProofIsGoodOnlyOnItsConnectionAtItsValidatorWithAnEnrolledKey() throws Exception {
         try (HttpClient own = connection();

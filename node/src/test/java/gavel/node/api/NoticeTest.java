@@ -2,72 +2,38 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Exchange;
-import gavel.client.Network;
 import gavel.client.Times;
-import gavel.crypto.sign.SigningKey;
-import gavel.node.LocalRoster;
-import gavel.node.Node;
-import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
-import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The notice, as plain HTTP shows it. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class NoticeTest {
-    private static final SecureRandom RANDOM = new SecureRandom();
-    private static final SigningKey ANNA = SigningKey.generate(RANDOM);
-
-    private static final List<Node> nodes = new ArrayList<>();
-    private static Cluster cluster;
+class NoticeTest extends OnFourNodes {
     private static Digest auction;
 
     @BeforeAll
-    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    static void listAnAuction(@TempDir Path folder) throws Exception {
-        LocalRoster roster = LocalRoster.create(folder, 4, 3, 1);
-        cluster = roster.holdCeremony();
-        for (int validator = 1; validator <= cluster.size(); validator++) {
-            nodes.add(Node.start(roster.config(validator)));
-        }
-        try (Network network = new Network(cluster)) {
-            Exchange exchange = network.client().exchange(LocalRoster.EXCHANGE);
-            exchange.order(new Instruction.Enrol(
-                            List.of(new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()))))
-                    .join();
-            Listing listing = new Listing(
-                    "day", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
-            auction = listing.id(cluster);
-            exchange.list(listing, List.of(new Money(100))).join();
-        }
-    }
-
-    @AfterAll
-    static void stop() {
-        nodes.forEach(Node::close);
+    static void listAnAuction() {
+        Listing listing =
+                new Listing("day", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
+        auction = listing.id(cluster);
+        exchange.list(listing, List.of(new Money(100))).join();
     }
 
     @ParameterizedTest

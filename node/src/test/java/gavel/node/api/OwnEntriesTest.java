@@ -4,16 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Bidding;
-import gavel.client.Client;
-import gavel.client.Exchange;
 import gavel.client.Fate;
 import gavel.client.Futures;
-import gavel.client.Network;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
-import gavel.node.LocalRoster;
-import gavel.node.Node;
-import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.EntryQuestion;
@@ -30,56 +24,26 @@ import gavel.wire.Wire;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** An account's entries on four real processes: which it is told of, and which of its changes stands. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class OwnEntriesTest {
-    private static final SecureRandom RANDOM = new SecureRandom();
-    private static final SigningKey ANNA = SigningKey.generate(RANDOM);
+class OwnEntriesTest extends OnFourNodes {
     private static final SigningKey BORIS = SigningKey.generate(RANDOM);
     private static final Money FUNDS = new Money(2_000);
 
-    private static final List<Node> nodes = new ArrayList<>();
-    private static Cluster cluster;
-    private static Network network;
-    private static Client client;
-    private static Exchange exchange;
-
     @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        LocalRoster roster = LocalRoster.create(folder, 4, 3, 1);
-        cluster = roster.holdCeremony();
-        for (int validator = 1; validator <= cluster.size(); validator++) {
-            nodes.add(Node.start(roster.config(validator)));
-        }
-        network = new Network(cluster);
-        client = network.client();
-        exchange = client.exchange(LocalRoster.EXCHANGE);
-        exchange.order(new Instruction.Enrol(List.of(
-                        new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()),
-                        new Instruction.Enrolment("boris", BORIS.verifyingKey(), Optional.empty()))))
-                .join();
+    static void enrolBorisAndFundAnna() {
+        enrol("boris", BORIS);
         exchange.order(new Instruction.Credit("opening", List.of(new Instruction.Transfer("anna", FUNDS))))
                 .join();
-    }
-
-    @AfterAll
-    static void stop() {
-        network.close();
-        nodes.forEach(Node::close);
     }
 
     @Test
