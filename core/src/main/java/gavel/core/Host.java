@@ -18,8 +18,13 @@ public interface Host {
         URGENT,
         /** Someone is waiting, but not for a receipt. */
         NORMAL,
-        /** Work ahead of the close. It gets whatever the rest leave. */
-        BACKGROUND
+        /** Work ahead of the close. It gets what the rest leave of half of the cores. */
+        BACKGROUND;
+
+        /** How many jobs of this priority run at once on so many cores. */
+        public int threads(int cores) {
+            return this == BACKGROUND ? Math.ceilDiv(cores, 2) : cores;
+        }
     }
 
     /** The physical clock, in nanoseconds since 1970. It may be wrong, and may jump either way. */
@@ -41,9 +46,6 @@ public interface Host {
 
     /** Runs {@code job} on a worker, then {@code then} here. A job may read the store, and nothing else that changes. */
     <T> void work(Priority priority, Supplier<T> job, Consumer<T> then);
-
-    /** Starts no background job for this long. It is a hint for speed, which a host may ignore. */
-    default void holdBackground(Duration time) {}
 
     /**
      * Says that nothing is lost if peers' messages and clients' requests wait until so many have come, for at most that

@@ -144,9 +144,6 @@ final class Checker implements FirmLanes {
 
     /** Once there is a cut, receipts wait for what is left, and must not queue behind the opening. */
     private Host.Priority priority() {
-        if (!awaited.getAsBoolean()) {
-            return Host.Priority.BACKGROUND;
-        }
         return replica.isCut() ? Host.Priority.URGENT : Host.Priority.NORMAL;
     }
 

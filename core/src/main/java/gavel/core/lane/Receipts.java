@@ -92,7 +92,6 @@ final class Receipts {
     private final Self self;
     private final Replica replica;
     private final long closeNs;
-    private final ShareWorkBrake brake;
     private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
     private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
     private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
@@ -109,7 +108,6 @@ final class Receipts {
         this.replica = replica;
         this.closeNs = closeNs;
         this.counter = new AckCounter(self.host());
-        this.brake = new ShareWorkBrake(self.host()::holdBackground);
     }
 
     /** Starts the wait for a batch that this process has just proposed. */
@@ -259,7 +257,6 @@ final class Receipts {
         }
         if (own != null) {
             ownWaitNs.add(self.host().monotonicNs() - wait.sinceNs);
-            brake.receiptsTook(ownWaitNs.value(), closeNs - self.host().wallNs());
             own.onReceipt().run();
         }
     }

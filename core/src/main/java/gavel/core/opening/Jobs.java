@@ -112,7 +112,11 @@ final class Jobs {
 
     private boolean isFull() {
         // Twice the threads, so that none stands idle while the core thread hands out the next job.
-        return running.size() >= 2 * host.workers();
+        return running.size() >= 2 * threads();
+    }
+
+    private int threads() {
+        return priority.get().threads(host.workers());
     }
 
     /** How long the longer jobs have lately taken, which on a starved machine is far more than their arithmetic. */
@@ -157,7 +161,7 @@ final class Jobs {
 
             next.getValue().plan().prepare().ifPresent(job -> start(new Key(line, next.getKey()), job, priority.get()));
         }
-        while (waiting.isEmpty() && running.size() < host.workers() && !optional.isEmpty()) {
+        while (waiting.isEmpty() && running.size() < threads() && !optional.isEmpty()) {
             Map.Entry<Record, Plan> next = optional.pollFirstEntry();
             Key key = new Key(new Line(Step.OPTIONAL, self.validator()), next.getKey());
             next.getValue().prepare().ifPresent(job -> start(key, job, priority.get()));

@@ -72,11 +72,6 @@ public record ProcessHost(CoreThread core, Workers pool, Network<Message> networ
     }
 
     @Override
-    public void holdBackground(Duration time) {
-        pool.holdBackground(time);
-    }
-
-    @Override
     public void doze(int arrivals, Duration longest) {
         core.doze(arrivals, longest);
     }

@@ -14,14 +14,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * A thread for each core at each priority. Ordering one queue would not be enough: an urgent job would still wait for a
+ * A pool of threads for each priority. Ordering one queue would not be enough: an urgent job would still wait for a
  * long one to end, and the network and core threads would share the cores equally with it. So the less urgent threads
  * run at a higher niceness, and the kernel takes a core from them in the middle of a job.
+ *
+ * <p>Background work gets only half of the cores. Niceness counts for nothing against other sessions' processes, and a
+ * thread that wakes on a full machine waits for the end of a time slice, several times in each receipt.
  */
 public final class Workers implements AutoCloseable {
     private final Map<Priority, ThreadPoolExecutor> pools = new EnumMap<>(Priority.class);
     private final int count;
-    private volatile long heldUntilNs = System.nanoTime();
 
     public Workers(int count) {
         this.count = count;
@@ -34,11 +36,11 @@ public final class Workers implements AutoCloseable {
                 Niceness.raise(niceness(priority));
                 loop.run();
             });
+            int threads = priority.threads(count);
             pools.put(
                     priority,
                     new ThreadPoolExecutor(
-                            count,
-                            count,
+threads, threads,
                             0,
                             TimeUnit.SECONDS,
                             new LinkedBlockingQueue<>(),
@@ -48,18 +50,7 @@ public final class Workers implements AutoCloseable {
     }
 
     public Executor at(Priority priority) {
-        if (priority != Priority.BACKGROUND) {
-            return pool(priority);
-        }
-        return job -> pool(priority).execute(() -> {
-            awaitRelease();
-            job.run();
-        });
-    }
-
-    /** Background jobs that have not started wait this long. */
-    public void holdBackground(Duration time) {
-        heldUntilNs = System.nanoTime() + time.toNanos();
+        return pool(priority);
     }
 
     public int waiting(Priority priority) {
@@ -73,12 +64,6 @@ public final class Workers implements AutoCloseable {
     @Override
     public void close() {
         pools.values().forEach(ThreadPoolExecutor::shutdownNow);
-    }
-
-    private void awaitRelease() {
-        while (heldUntilNs - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(heldUntilNs - System.nanoTime());
-        }
     }
 
     private ThreadPoolExecutor pool(Priority priority) {

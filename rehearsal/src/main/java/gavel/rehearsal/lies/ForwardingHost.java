@@ -42,11 +42,6 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
-    public void holdBackground(Duration time) {
-        host.holdBackground(time);
-    }
-
-    @Override
     public void doze(int arrivals, Duration longest) {
         host.doze(arrivals, longest);
     }
