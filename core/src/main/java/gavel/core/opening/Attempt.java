@@ -201,7 +201,8 @@ final class Attempt {
         }
         List<Confirm> confirms =
                 judged.members().keySet().stream().map(confirmations::get).toList();
-        return Jobs.job(() -> judge(judged, confirms), judgement -> {
+        Optional<Fold> folded = state.confirmed(judged.claim()).map(ChunkState.Offer::fold);
+        return Jobs.job(() -> judge(judged, folded, confirms), judgement -> {
             judgement.liars().forEach(parts.peers()::caught);
             if (judgement.liars().isEmpty()) {
                 announce(judged, judgement.proved());
@@ -210,16 +211,18 @@ final class Attempt {
         });
     }
 
-    private Judgement judge(Proposal judged, List<Confirm> confirms) {
+    private Judgement judge(Proposal judged, Optional<Fold> folded, List<Confirm> confirms) {
         List<ShareProof> proofs = confirms.stream().map(Confirm::proof).toList();
         List<Endorsement> endorsements = confirms.stream()
                 .map(confirm -> new Endorsement(confirm.proof().validator(), confirm.endorsement()))
                 .toList();
         Openable openable = state.source.checked().bodies().openable();
-        Fold.Sums sums = judged.fold().sums();
+        Fold fold = folded.or(() -> state.source.checked().ciphertexts().fold(judged.claim()))
+                .orElseThrow();
+        Fold.Sums sums = fold.sums();
         Digest statement =
                 Testimony.statement(parts.auction(), self.shard(), state.id, judged.digest(), openable, sums);
-        List<Integer> liars = new ArrayList<>(judged.liars(proofs));
+        List<Integer> liars = new ArrayList<>(judged.liars(fold, proofs));
         liars.addAll(Endorsement.forged(self.cluster(), statement, endorsements));
         Testimony testimony = new Testimony(openable, sums, endorsements);
         return new Judgement(new Proved(parts.auction(), state.id, form, judged.digest(), proofs, testimony), liars);

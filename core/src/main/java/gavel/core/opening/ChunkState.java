@@ -3,6 +3,9 @@ package gavel.core.opening;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Shared;
+import gavel.crypto.tdh2.Claim;
+import gavel.crypto.tdh2.Fold;
+import gavel.crypto.tdh2.KeyCheck;
 import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
@@ -39,11 +42,11 @@ final class ChunkState {
         boolean begunElsewhere;
     }
 
-    /** An opener's latest proposal, and the answer given to it. */
-    record Offer(Propose proposal, Confirm confirm) {}
+    /** An opener's latest proposal, the answer given to it, and the sums that were taken over it. */
+    record Offer(Propose proposal, Confirm confirm, Fold fold, KeyCheck keyCheck) {}
 
-    /** A verified blinded combination that is waiting for the blinds. */
-    record Locked(Combination combination, Openable openable) implements Stage {}
+    /** A verified blinded combination that is waiting for the blinds. Those who confirmed it can check its keys. */
+    record Locked(Combination combination, Openable openable, Optional<KeyCheck> keyCheck) implements Stage {}
 
     record Open(Cents cents) implements Stage {}
 
@@ -82,6 +85,15 @@ final class ChunkState {
 
     boolean isLocked() {
         return stage instanceof Locked;
+    }
+
+    /** What this validator made of a claim, if it has confirmed that and the chunk is still uncombined. */
+    Optional<Offer> confirmed(Claim claim) {
+        return stage instanceof Uncombined given
+                ? given.offers.values().stream()
+                        .filter(offer -> offer.proposal().claim().equals(claim))
+                        .findFirst()
+                : Optional.empty();
     }
 
     /** Whether a job is running that would move it on. There is one at a time. */

@@ -16,6 +16,7 @@ import gavel.core.opening.ChunkState.Uncombined;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Element;
+import gavel.crypto.tdh2.KeyCheck;
 import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
@@ -141,7 +142,9 @@ final class CombinationStore {
         }
         Whole whole = inbox.take(sender, state.id, Whole.class).orElseThrow();
         IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
-        return state.advancingJob(() -> verify(state.source, whole, shareKeys), verified -> {
+        Optional<KeyCheck> keyCheck =
+                state.confirmed(whole.combination().claim()).map(Offer::keyCheck);
+        return state.advancingJob(() -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
             verified.ifPresentOrElse(
                     next -> keep(state, sender, whole, next),
                     () -> parts.peers().caught(sender));
@@ -157,13 +160,14 @@ final class CombinationStore {
     }
 
     /** Where it brings its chunk, unless it is forged. */
-    private Optional<Stage> verify(Source source, Whole whole, IntFunction<Element> shareKeys) {
+    private Optional<Stage> verify(
+            Source source, Whole whole, IntFunction<Element> shareKeys, Optional<KeyCheck> keyCheck) {
         Combination combination = whole.combination();
         return openableIfProved(source, whole, shareKeys)
                 .map(openable -> whole.form() == Form.PLAIN
                         ? new Open(Cents.of(source.bodies(openable)
                                 .amounts(combination.claim().elements())))
-                        : new Locked(combination, openable));
+                        : new Locked(combination, openable, keyCheck));
     }
 
     private Optional<Openable> openableIfProved(Source source, Whole whole, IntFunction<Element> shareKeys) {

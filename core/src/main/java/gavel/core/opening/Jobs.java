@@ -168,8 +168,15 @@ final class Jobs {
         }
     }
 
-    /** Shares are the long jobs. They leave a quarter of the workers to a chunk's later steps, which would wait behind them. */
+    /**
+     * Shares are the long jobs. They leave a quarter of the workers to a chunk's later steps, which would wait behind them.
+     * Keys go first, because only this validator has prepared them, and any member can be a witness.
+     */
     private @Nullable Line nextLine() {
+        Line keys = new Line(Step.UNBLIND, self.validator());
+        if (waiting.containsKey(keys)) {
+            return keys;
+        }
         long sharing = running.keySet().stream()
                 .filter(key -> key.line().step() == Step.SHARE)
                 .count();

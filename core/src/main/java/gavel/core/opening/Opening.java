@@ -229,10 +229,9 @@ public final class Opening {
                 .forEach(parts.peers()::caught);
         List<ChunkState> locked = List.copyOf(parts.chunks().locked());
         locked.stream()
-                .filter(state -> state.stage() instanceof Locked(var combination, var _) && !open.opens(combination))
+                .filter(state ->
+                        state.stage() instanceof Locked(var combination, var _, var _) && !open.opens(combination))
                 .forEach(state -> parts.chunks().move(state, new Uncombined()));
-        // A witness that was slow in the rush has prepared since, and a spare would do three times the work.
-        parts.peers().forgetSlowness();
         unblinder.start(locked);
         advance();
     }

@@ -36,7 +36,7 @@ final class PeerHealth {
         this.self = self;
         backlogNs = new long[self.cluster().size() + 1];
         slowUntilNs = new long[backlogNs.length];
-        forgetSlowness();
+        Arrays.fill(slowUntilNs, Long.MIN_VALUE);
     }
 
     /** Takes in the latest heartbeats. */
@@ -67,10 +67,6 @@ final class PeerHealth {
     /** For a while it is asked only when there are too few others. */
     void wasSlow(int validator) {
         slowUntilNs[validator] = self.host().monotonicNs() + SLOW_FOR_NS;
-    }
-
-    void forgetSlowness() {
-        Arrays.fill(slowUntilNs, Long.MIN_VALUE);
     }
 
     boolean isLiar(int validator) {

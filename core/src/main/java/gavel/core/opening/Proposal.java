@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 
 /** A quorum's shares of a chunk and what they combine to. This is the opener's arithmetic, for a worker to run. */
-record Proposal(SortedMap<Integer, Member> members, Claim claim, Digest digest, Fold fold) {
+record Proposal(SortedMap<Integer, Member> members, Claim claim, Digest digest) {
     /**
      * One validator's part.
      *
@@ -47,20 +47,19 @@ record Proposal(SortedMap<Integer, Member> members, Claim claim, Digest digest, 
                 quorum.combineElements(
                         members.values().stream().map(Member::shareKey).toList()),
                 Elements.of(ciphertexts.unblind(quorum.combine(shares), blind)));
-        return new Combined(new Proposal(
-                members, claim, claim.digest(), ciphertexts.fold(claim).orElseThrow()));
+        return new Combined(new Proposal(members, claim, claim.digest()));
     }
 
     /**
      * Who lied, given each member's proof. If nobody did, the proofs prove this proposal. Single validators' shares
      * are looked at only when the combination is wrong, and a liar that is caught is not used again.
      */
-    List<Integer> liars(List<ShareProof> proofs) {
+    List<Integer> liars(Fold fold, List<ShareProof> proofs) {
         if (fold.provesCombination(proofs, validator -> member(validator).shareKey())) {
             return List.of();
         }
         List<Integer> liars = proofs.stream()
-                .filter(proof -> !isHonest(proof))
+                .filter(proof -> !isHonest(fold, proof))
                 .map(ShareProof::validator)
                 .toList();
         if (liars.isEmpty()) {
@@ -69,7 +68,7 @@ record Proposal(SortedMap<Integer, Member> members, Claim claim, Digest digest, 
         return liars;
     }
 
-    private boolean isHonest(ShareProof proof) {
+    private boolean isHonest(Fold fold, ShareProof proof) {
         Member member = member(proof.validator());
         return fold.isShare(proof, member.shareKey()) && fold.agrees(member.shares(), member.blind(), proof);
     }

@@ -72,13 +72,12 @@ final class Sharer {
         Propose propose = inbox.take(opener, state.id, Propose.class).orElseThrow();
         return Jobs.job(() -> confirm(state, propose, permit.get()), confirmation -> {
             confirmation.ifPresentOrElse(
-                    made -> answer(state, opener, new Offer(propose, made)),
-                    () -> parts.peers().caught(opener));
+                    offer -> answer(state, opener, offer), () -> parts.peers().caught(opener));
             review.accept(state);
         });
     }
 
-    private Optional<Confirm> confirm(ChunkState state, Propose propose, Permit permit) {
+    private Optional<Offer> confirm(ChunkState state, Propose propose, Permit permit) {
         Chunk chunk = state.source.checked();
         Digest claim = propose.claim().digest();
         Self self = parts.self();
@@ -90,13 +89,18 @@ final class Sharer {
                     claim,
                     chunk.bodies().openable(),
                     made.fold().sums());
-            return new Confirm(
+            Confirm confirm = new Confirm(
                     parts.auction(),
                     state.id,
                     propose.form(),
                     claim,
                     made.proof(),
                     self.identity().sign(statement));
+            return new Offer(
+                    propose,
+                    confirm,
+                    made.fold(),
+                    made.decoded().keyCheck(self.host().random()));
         });
     }
 

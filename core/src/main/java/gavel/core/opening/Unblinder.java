@@ -9,15 +9,21 @@ import gavel.core.opening.ChunkState.Open;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
-import gavel.core.opening.Preparations.Prepared;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.KeyCheck;
+import gavel.crypto.tdh2.Unblinding;
+import gavel.protocol.opening.Bodies;
 import gavel.protocol.opening.Cents;
+import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -33,54 +39,69 @@ final class Unblinder {
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
+    /** Each takes 1 MB. A validator of 21 has about 75 on a day of 1.5 million bids, and 110 with a third down. */
+    private static final int MAX_PREPARED = 128;
+
+    private record Preparation(ChunkId chunk) {}
+
     private record Unblinded(Elements keys, Cents cents, Signature endorsement) {}
 
     private final Parts parts;
     private final Self self;
     private final Witnesses witnesses;
     private final AmountsVerifier verifier;
-    private final Preparations preparations;
     private final Consumer<ChunkState> onProgress;
+    private final Map<ChunkId, Unblinding> prepared = new HashMap<>();
+
+    /** Kept so that asking again makes no job, and cannot keep the workers from taking over. */
+    private final Map<ChunkId, Signature> endorsed = new HashMap<>();
+
+    private long able;
 
     Unblinder(Parts parts, Witnesses witnesses, Consumer<ChunkState> onProgress) {
         this.parts = parts;
         this.self = parts.self();
         this.witnesses = witnesses;
         this.verifier = new AmountsVerifier(parts, onProgress);
-        this.preparations = new Preparations(parts);
         this.onProgress = onProgress;
     }
 
+    /** When validators fail, their chunks fall to others. */
     void advance() {
-        preparations.advance();
+        long before = able;
+        able = parts.peers().able();
+        if (able != before) {
+            start(List.copyOf(parts.chunks().locked()));
+        }
     }
 
-    /** Queues the chunks whose first turn this validator has, or makes ready for them until the blinds are open. */
+    /** Queues the chunks whose first turn this validator has. Until the blinds are open, idle workers prepare them. */
     void start(List<ChunkState> states) {
-        states.forEach(preparations::review);
-        if (parts.blinds().open().isPresent()) {
-            states.stream()
-                    .filter(state -> state.isLocked() && parts.turns().place(state) == 0)
-                    .forEach(this::queue);
+        for (ChunkState state : states) {
+            if (!state.isLocked()) {
+                prepared.remove(state.id);
+            } else if (parts.blinds().open().isEmpty()) {
+                parts.jobs().addOptional(new Preparation(state.id), () -> prepare(state));
+            } else if (parts.turns().place(state) == 0) {
+                parts.jobs().add(Step.UNBLIND, self.validator(), state.id, () -> unblind(state));
+            }
         }
     }
 
     /**
-     * Takes over the chunks that others have not delivered, from the end that they reach last. An idle worker does not
-     * wait out a backlog to help the one validator before it: that is how faster machines come to do more.
+     * Gives idle workers the chunks that others have not delivered, from the end that they reach last. They do not wait
+     * out a backlog to help the one validator before this one: that is how faster machines come to do more.
      */
     void takeOver() {
-        if (parts.blinds().open().isEmpty()) {
+        if (parts.blinds().open().isEmpty() || parts.jobs().busy()) {
             return;
         }
         Turns turns = parts.turns();
-        for (ChunkState state : List.copyOf(parts.chunks().locked()).reversed()) {
-            if (turns.isDue(state, TURN_NS)) {
-                queue(state);
-            } else if (turns.place(state) == 1 && parts.nowNs() - turns.readyNs(state) >= TURN_NS) {
-                parts.jobs().addOptional(state.id, () -> unblind(state));
-            }
-        }
+        List.copyOf(parts.chunks().locked()).reversed().stream()
+                .filter(state -> turns.isDue(state, TURN_NS)
+                        || (turns.place(state) == 1 && parts.nowNs() - turns.readyNs(state) >= TURN_NS))
+                .sorted(Comparator.comparingInt(turns::place))
+                .forEachOrdered(state -> parts.jobs().addOptional(state.id, () -> unblind(state)));
     }
 
     /** Looks at a sender's keys or amounts for a chunk that has a combination here. */
@@ -90,13 +111,28 @@ final class Unblinder {
         } else if (parts.inbox().peek(sender, state.id, Unsealed.class).isPresent()) {
             verifier.add(state, sender);
         }
-        if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
+        Signature endorsement = endorsed.get(state.id);
+        if (endorsement != null) {
+            parts.inbox().take(sender, state.id, Keys.class).ifPresent(_ -> answer(state, sender, endorsement));
+        } else if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
             parts.jobs().add(Step.WITNESS, sender, state.id, () -> witness(state, sender));
         }
     }
 
-    private void queue(ChunkState state) {
-        parts.jobs().add(Step.UNBLIND, self.validator(), state.id, () -> unblind(state));
+    private Optional<Job<?>> prepare(ChunkState state) {
+        if (!(state.stage() instanceof Locked locked)
+                || (state.ahead & able) != 0
+                || prepared.size() >= MAX_PREPARED
+                || prepared.containsKey(state.id)
+                || parts.blinds().open().isPresent()) {
+            return Optional.empty();
+        }
+        return Jobs.job(
+                () -> new Unblinding(state.source.bodies(locked.openable()).u(), blinded(locked)), made -> {
+                    if (state.stage() == locked) {
+                        prepared.put(state.id, made);
+                    }
+                });
     }
 
     private Optional<Job<?>> unblind(ChunkState state) {
@@ -104,16 +140,31 @@ final class Unblinder {
             return Optional.empty();
         }
         OpenBlinds blinds = parts.blinds().open().orElseThrow();
-        Prepared prepared = preparations.of(state, locked);
+        Optional<Unblinding> ready = Optional.ofNullable(prepared.get(state.id));
         boolean sends = parts.turns().place(state) <= LAST_PLACE_TO_SEND;
         parts.turns().take(state);
-        return state.advancingJob(() -> unblinded(state, prepared, prepared.keys(blind(locked, blinds))), done -> {
-            if (sends && state.isLocked() && self.active() && !parts.turns().settled()) {
-                witnesses.call(state, done.keys(), done.cents(), done.endorsement());
-            }
-            parts.chunks().move(state, new Open(done.cents()));
-            onProgress.accept(state);
-        });
+        return state.advancingJob(
+                () -> {
+                    Bodies bodies = state.source.bodies(locked.openable());
+                    Scalar blind = blind(locked, blinds);
+                    return unblinded(
+                            state,
+                            bodies,
+                            ready.map(unblinding -> unblinding.keys(blind))
+                                    .orElseGet(() -> Unblinding.keys(bodies.u(), blinded(locked), blind)));
+                },
+                done -> {
+                    if (sends
+                            && state.isLocked()
+                            && self.active()
+                            && !parts.turns().settled()) {
+                        witnesses.call(
+                                state, locked.combination().members(), done.keys(), done.cents(), done.endorsement());
+                    }
+                    endorsed.put(state.id, done.endorsement());
+                    parts.chunks().move(state, new Open(done.cents()));
+                    onProgress.accept(state);
+                });
     }
 
     /** A chunk that is already open here needs no look at the keys: the signature is on the amounts. */
@@ -136,11 +187,16 @@ final class Unblinder {
 
     private Optional<Job<?>> check(ChunkState state, int sender, Locked locked, Elements keys) {
         OpenBlinds blinds = parts.blinds().open().orElseThrow();
-        Prepared prepared = preparations.of(state, locked);
         return state.advancingJob(
-                () -> prepared.gives(keys, blind(locked, blinds))
-                        ? Optional.of(unblinded(state, prepared, keys))
-                        : Optional.<Unblinded>empty(),
+                () -> {
+                    Bodies bodies = state.source.bodies(locked.openable());
+                    KeyCheck check = locked.keyCheck()
+                            .orElseGet(() -> new KeyCheck(
+                                    bodies.u(), blinded(locked), self.host().random()));
+                    return check.passes(keys, blind(locked, blinds))
+                            ? Optional.of(unblinded(state, bodies, keys))
+                            : Optional.<Unblinded>empty();
+                },
                 right -> {
                     right.ifPresentOrElse(
                             done -> {
@@ -152,13 +208,18 @@ final class Unblinder {
                 });
     }
 
-    private Unblinded unblinded(ChunkState state, Prepared prepared, Elements keys) {
-        Cents cents = Cents.of(prepared.bodies().amounts(keys));
+    private Unblinded unblinded(ChunkState state, Bodies bodies, Elements keys) {
+        Cents cents = Cents.of(bodies.amounts(keys));
         return new Unblinded(keys, cents, witnesses.endorse(state.id, cents));
     }
 
     private void answer(ChunkState state, int asker, Signature endorsement) {
+        endorsed.put(state.id, endorsement);
         self.send(asker, new Witnessed(parts.auction(), state.id, endorsement));
+    }
+
+    private static Elements blinded(Locked locked) {
+        return locked.combination().claim().elements();
     }
 
     private Scalar blind(Locked locked, OpenBlinds blinds) {

@@ -14,50 +14,62 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Endorsement;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Spares most validators the check of a chunk's keys. Whoever computed them has 2q - n witnesses, itself included, sign
  * the amounts. One of those is honest, so the others check only the signatures.
+ *
+ * <p>A validator is sent more keys only as it answers, so each machine does as much as it has time for, and a slow one
+ * holds only a few chunks. Those go to a second validator once that has nothing else to answer.
  */
 final class Witnesses {
+    /** With this many from each peer, a witness has work for longer than a round trip. */
+    private static final int MAX_UNANSWERED = 4;
+
     /** By then anyone who lacks the amounts has computed them. */
     private static final long GIVE_UP_NS = Duration.ofSeconds(10).toNanos();
 
-    /** The signatures being gathered for keys that were computed here. */
+    /** The signatures being gathered for keys that were computed here. Each long has a bit for each validator. */
     private final class Hearing {
         final Keys keys;
         final Cents cents;
-        final Map<Integer, Signature> signatures = new HashMap<>();
-        final AnswerCollector answers;
-        final long beganNs = parts.nowNs();
+        final List<Integer> order;
+        /** The combination's members have prepared the check, and anyone else does three times the work. */
+        final long members;
 
-        Hearing(ChunkState state, Keys keys, Cents cents) {
+        final long beganNs = parts.nowNs();
+        final long[] askedNs = new long[unanswered.length];
+        final List<Endorsement> endorsements = new ArrayList<>();
+        long signed;
+        long awaited;
+        long overdue;
+
+        Hearing(ChunkState state, List<Integer> members, Keys keys, Cents cents) {
             this.keys = keys;
             this.cents = cents;
-            this.answers = new AnswerCollector(
-                    parts,
-                    order(state),
-                    self.cluster().overlap(),
-                    1,
-                    new AnswerCollector.Question(
-                            _ -> true, witness -> self.send(witness, keys), signatures::containsKey));
+            this.order = state.order;
+            this.members = members.stream().mapToLong(member -> 1L << member).sum();
         }
     }
 
     private final Parts parts;
     private final Self self;
-    private final Map<ChunkId, Hearing> hearings = new LinkedHashMap<>();
+    /** By validator. */
+    private final int[] unanswered;
+
+    private final Map<ChunkId, Hearing> hearings = new HashMap<>();
+    private final Map<ChunkId, Hearing> unfinished = new LinkedHashMap<>();
 
     Witnesses(Parts parts) {
         this.parts = parts;
         this.self = parts.self();
+        this.unanswered = new int[self.cluster().size() + 1];
     }
 
     /** This validator's signature on amounts that it knows to be right. Any thread may call it. */
@@ -66,74 +78,116 @@ final class Witnesses {
     }
 
     /** Has keys that were computed here checked, and then sends their amounts to everyone. */
-    void call(ChunkState state, Elements keys, Cents cents, Signature own) {
-        Hearing hearing = new Hearing(state, new Keys(parts.auction(), state.id, keys), cents);
-        hearing.signatures.put(self.validator(), own);
+    void call(ChunkState state, List<Integer> members, Elements keys, Cents cents, Signature own) {
+        Hearing hearing = new Hearing(state, members, new Keys(parts.auction(), state.id, keys), cents);
         hearings.put(state.id, hearing);
-        step(hearing);
+        unfinished.put(state.id, hearing);
+        onWitnessed(self.validator(), new Witnessed(parts.auction(), state.id, own));
     }
 
     void onWitnessed(int sender, Witnessed witnessed) {
         Hearing hearing = hearings.get(witnessed.chunk());
-        if (hearing != null) {
-            hearing.signatures.putIfAbsent(sender, witnessed.endorsement());
-            step(hearing);
+        if (hearing != null && (hearing.signed & 1L << sender) == 0) {
+            stopAwaiting(hearing, sender);
+            hearing.signed |= 1L << sender;
+            hearing.endorsements.add(new Endorsement(sender, witnessed.endorsement()));
+            conclude(hearing);
+            unfinished.values().forEach(this::ask);
         }
     }
 
     boolean isIdle() {
-        return hearings.isEmpty();
+        return unfinished.isEmpty();
     }
 
     void tick() {
-        hearings.values().removeIf(hearing -> parts.nowNs() - hearing.beganNs > GIVE_UP_NS);
-        List.copyOf(hearings.values()).forEach(this::step);
+        long nowNs = parts.nowNs();
+        long turnNs = parts.turns().turnNs() * parts.turns().busyFactor();
+        unfinished.values().removeIf(hearing -> nowNs - hearing.beganNs > GIVE_UP_NS);
+        for (Hearing hearing : hearings.values()) {
+            for (long left = hearing.awaited; left != 0; left &= left - 1) {
+                int witness = Long.numberOfTrailingZeros(left);
+                long waitedNs = nowNs - hearing.askedNs[witness];
+                hearing.overdue |= waitedNs > turnNs / 4 ? 1L << witness : 0;
+                // The keys or the answer may have been lost.
+                if (waitedNs > 4 * turnNs) {
+                    stopAwaiting(hearing, witness);
+                }
+            }
+        }
+        unfinished.values().forEach(this::ask);
     }
 
-    /** Those who have prepared come first even if they were lately slow, since anyone else does three times the work. */
-    private List<Integer> order(ChunkState state) {
-        PeerHealth peers = parts.peers();
-        List<Integer> prepared = state.order.stream()
-                .filter(peers::isAble)
-                .limit(Preparations.candidates(self.cluster()))
-                .toList();
-        return Stream.of(List.of(self.validator()), peers.prefer(prepared), peers.prefer(state.order))
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
+    private void ask(Hearing hearing) {
+        while (true) {
+            long awaited = hearing.awaited & parts.peers().able();
+            int missing = self.cluster().overlap() - hearing.endorsements.size();
+            int witness = Long.bitCount(awaited & ~hearing.overdue) >= missing
+                    ? 0
+                    : leastBusy(hearing, Long.bitCount(awaited) < missing ? MAX_UNANSWERED : 1);
+            if (witness == 0) {
+                return;
+            }
+            unanswered[witness]++;
+            hearing.awaited |= 1L << witness;
+            hearing.askedNs[witness] = parts.nowNs();
+            self.send(witness, hearing.keys);
+        }
     }
 
-    private void step(Hearing hearing) {
-        hearing.answers.advance();
-        if (hearing.answers.outcome().isPresent()) {
-            parts.jobs().add(Step.SIGNATURES, self.validator(), hearing.keys.chunk(), () -> verify(hearing));
+    /** A member with fewer unanswered than {@code limit}, or else anyone with none, or else zero. */
+    private int leastBusy(Hearing hearing, int limit) {
+        long open = parts.peers().able() & ~hearing.awaited & ~hearing.signed;
+        int best = 0;
+        int leastLoad = limit + 1;
+        for (int validator : hearing.order) {
+            boolean member = (hearing.members & 1L << validator) != 0;
+            int load = unanswered[validator] + (member ? 0 : limit);
+            if ((open & 1L << validator) != 0 && unanswered[validator] < limit && load < leastLoad) {
+                best = validator;
+                leastLoad = load;
+            }
+        }
+        return best;
+    }
+
+    private void stopAwaiting(Hearing hearing, int witness) {
+        unanswered[witness] -= (int) (hearing.awaited >>> witness & 1);
+        hearing.awaited &= ~(1L << witness);
+        hearing.overdue &= hearing.awaited;
+    }
+
+    private void conclude(Hearing hearing) {
+        ChunkId chunk = hearing.keys.chunk();
+        if (unfinished.containsKey(chunk)
+                && hearing.endorsements.size() >= self.cluster().overlap()) {
+            parts.jobs().add(Step.SIGNATURES, self.validator(), chunk, () -> verify(hearing));
         }
     }
 
     private Optional<Job<?>> verify(Hearing hearing) {
         ChunkId chunk = hearing.keys.chunk();
-        return hearing.answers.outcome().flatMap(witnesses -> {
-            List<Endorsement> endorsements = witnesses.stream()
-                    .map(witness -> new Endorsement(witness, Objects.requireNonNull(hearing.signatures.get(witness))))
-                    .toList();
-            return Jobs.job(
-                    () -> Endorsement.forged(self.cluster(), statement(chunk, hearing.cents), endorsements), liars -> {
-                        liars.forEach(parts.peers()::caught);
-                        if (liars.isEmpty()) {
-                            hearings.remove(chunk);
-                            announce(new Unsealed(parts.auction(), chunk, hearing.cents, endorsements), witnesses);
-                        } else {
-                            step(hearing);
-                        }
-                    });
-        });
+        List<Endorsement> endorsements =
+                List.copyOf(hearing.endorsements.subList(0, self.cluster().overlap()));
+        return Jobs.job(
+                () -> Endorsement.forged(self.cluster(), statement(chunk, hearing.cents), endorsements), liars -> {
+                    liars.forEach(parts.peers()::caught);
+                    hearing.endorsements.removeIf(endorsement -> liars.contains(endorsement.validator()));
+                    if (liars.isEmpty()) {
+                        unfinished.remove(chunk);
+                        announce(hearing, endorsements);
+                    } else {
+                        conclude(hearing);
+                        ask(hearing);
+                    }
+                });
     }
 
-    private void announce(Unsealed unsealed, List<Integer> witnesses) {
+    private void announce(Hearing hearing, List<Endorsement> endorsements) {
         List<Peer> rest = self.shardPeers().stream()
-                .filter(peer -> !witnesses.contains(peer.validator()))
+                .filter(peer -> (hearing.signed & 1L << peer.validator()) == 0)
                 .toList();
-        self.host().send(rest, unsealed);
+        self.host().send(rest, new Unsealed(parts.auction(), hearing.keys.chunk(), hearing.cents, endorsements));
     }
 
     private Digest statement(ChunkId chunk, Cents cents) {

@@ -20,9 +20,8 @@
  * <ul>
  *   <li>Secrecy rests on {@code Gate}, the only way to the key share.
  *   <li>Who does the work, and how long to wait for it, bears only on time. {@code Turns} has the rule for taking over a
- *       chunk, and an {@code AnswerCollector} asks just enough members or witnesses. Both go by {@code PeerHealth}.
- *   <li>{@code Inbox} bounds the messages that wait, and {@code Jobs} the arithmetic. {@code Preparations} gives idle
- *       workers what can be done before the blinds open.
+ *       chunk, and an {@code AnswerCollector} asks just enough members. Both go by {@code PeerHealth}.
+ *   <li>{@code Inbox} bounds the messages that wait, and {@code Jobs} the arithmetic.
  * </ul>
  *
  * <p>{@code Tables} is what is stored. {@code Shares} serves a lot's plain shares to readers afterwards.

@@ -21,13 +21,15 @@ public final class KeyCheck {
 
     /** {@code random} must be fit for secrets: whoever knows the weights can pass off wrong keys. */
     public KeyCheck(Elements u, Elements blinded, RandomGenerator random) {
+        this(Unblinding.points(u), Unblinding.points(blinded), random);
+    }
+
+    KeyCheck(Points u, Points blinded, RandomGenerator random) {
         count = blinded.size();
         random.nextBytes(seed);
         List<Scalar> weights = Weights.deriveShort(seed, count);
-        sums = Elements.of(Group.standard()
-                .concat(Unblinding.terms(
-                        Unblinding.points(u).weightedSum(weights),
-                        Unblinding.points(blinded).weightedSum(weights))));
+        sums = Elements.of(
+                Group.standard().concat(Unblinding.terms(u.weightedSum(weights), blinded.weightedSum(weights))));
     }
 
     /** Whether {@link Unblinding#keys} would give these. */

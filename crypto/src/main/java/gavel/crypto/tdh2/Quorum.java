@@ -5,6 +5,7 @@ import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  * about 19 bits, and for consecutive validators the denominator is 1.
  */
 public final class Quorum {
+    private static final BigInteger ORDER =
+            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+
     private final List<Scalar> numerators;
     private final Scalar scale;
 
@@ -29,14 +33,15 @@ public final class Quorum {
                 .filter(m -> !validators.contains(m))
                 .boxed()
                 .toList();
+        List<BigInteger> binomials = signedBinomials(key.validators());
         List<BigInteger> products = validators.stream()
-                .map(j -> signedBinomial(key.validators(), j).multiply(product(absent, j)))
+                .map(j -> binomials.get(j).multiply(product(absent, j)))
                 .toList();
         BigInteger denominator = product(absent, 0);
         BigInteger common = products.stream().reduce(denominator, BigInteger::gcd);
         numerators =
                 products.stream().map(product -> scalar(product.divide(common))).toList();
-        scale = scalar(denominator.divide(common)).invert();
+        scale = scalar(denominator.divide(common).modInverse(ORDER));
     }
 
     public static boolean isQuorum(ThresholdKey key, List<Integer> validators) {
@@ -74,13 +79,13 @@ public final class Quorum {
                 .reduce(BigInteger.ONE, BigInteger::multiply);
     }
 
-    /** (-1)^(j-1) C(n, j). */
-    private static BigInteger signedBinomial(int n, int j) {
-        BigInteger result = BigInteger.ONE.negate();
-        for (int i = 1; i <= j; i++) {
-            result = result.multiply(BigInteger.valueOf(i - 1L - n)).divide(BigInteger.valueOf(i));
+    /** (-1)^(j-1) C(n, j), for each j up to n. */
+    private static List<BigInteger> signedBinomials(int n) {
+        List<BigInteger> row = new ArrayList<>(List.of(BigInteger.ONE.negate()));
+        for (int j = 1; j <= n; j++) {
+            row.add(row.getLast().multiply(BigInteger.valueOf(j - 1L - n)).divide(BigInteger.valueOf(j)));
         }
-        return result;
+        return row;
     }
 
     private static Scalar scalar(BigInteger number) {

@@ -9,6 +9,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.CheckedCiphertexts;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Claim;
+import gavel.crypto.tdh2.DecodedClaim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyCheck;
@@ -58,6 +59,7 @@ public class OpeningBenchmark {
     private List<Elements> shares;
     private ProvedShares provedShares;
     private Claim claim;
+    private DecodedClaim decoded;
     private Fold fold;
     private List<ShareProof> proofs;
     private List<Element> shareKeys;
@@ -85,7 +87,8 @@ public class OpeningBenchmark {
         shares = blinded.stream().map(share -> share.shares(checked)).toList();
         provedShares = members.getFirst().provedShares(checked);
         claim = new Claim(quorum.combineElements(shareKeys), combine());
-        fold = checked.fold(claim).orElseThrow();
+        decoded = checked.decode(claim).orElseThrow();
+        fold = decoded.fold();
         proofs = blinded.stream().map(share -> share.prove(fold)).toList();
         unblinding = prepareKeys();
         keyCheck = prepareCheck();
@@ -131,7 +134,7 @@ public class OpeningBenchmark {
 
     @Benchmark
     public KeyCheck prepareCheck() {
-        return new KeyCheck(checked.u(), claim.elements(), random);
+        return decoded.keyCheck(random);
     }
 
     @Benchmark

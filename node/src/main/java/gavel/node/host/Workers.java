@@ -1,7 +1,6 @@
 package gavel.node.host;
 
 import gavel.core.Host.Priority;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * A pool of threads for each priority. Ordering one queue would not be enough: an urgent job would still wait for a
@@ -40,7 +38,8 @@ public final class Workers implements AutoCloseable {
             pools.put(
                     priority,
                     new ThreadPoolExecutor(
-threads, threads,
+                            threads,
+                            threads,
                             0,
                             TimeUnit.SECONDS,
                             new LinkedBlockingQueue<>(),
