@@ -18,13 +18,8 @@ public interface Host {
         URGENT,
         /** Someone is waiting, but not for a receipt. */
         NORMAL,
-        /** Work ahead of the close. It gets what the rest leave of half of the cores. */
-        BACKGROUND;
-
-        /** How many jobs of this priority run at once on so many cores. */
-        public int threads(int cores) {
-            return this == BACKGROUND ? Math.ceilDiv(cores, 2) : cores;
-        }
+        /** Work ahead of the close. It gets whatever the rest leave. */
+        BACKGROUND
     }
 
     /** The physical clock, in nanoseconds since 1970. It may be wrong, and may jump either way. */
@@ -55,6 +50,11 @@ public interface Host {
 
     /** How many jobs can run at once. */
     int workers();
+
+    /** How many background jobs can run at once now without slowing receipts. It may be none. Ask again often. */
+    default int spareWorkers() {
+        return workers();
+    }
 
     /** The most memory that the process may have. It takes no more entries than it could open in that. */
     default long heapBytes() {

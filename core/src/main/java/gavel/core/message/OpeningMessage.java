@@ -48,6 +48,14 @@ public sealed interface OpeningMessage extends Message {
     @Tag(90)
     record Ask(Digest auction, ChunkId chunk, Form form) implements OfChunk {}
 
+    /** Like {@link Ask}, but only for a worker that would be idle. A quorum has been asked, and some of it may be slow. */
+    @Tag(103)
+    record Invite(Digest auction, ChunkId chunk, Form form) implements OfChunk {}
+
+    /** Takes back an {@link Ask} or an {@link Invite}. */
+    @Tag(104)
+    record Enough(Digest auction, ChunkId chunk, Form form) implements OfChunk {}
+
     /** The sender's shares. They need no proof yet: its confirmation will be one. */
     @Tag(91)
     record Shared(Digest auction, ChunkId chunk, Form form, Elements shares) implements OfChunk {

@@ -6,7 +6,6 @@ import gavel.core.Threshold;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.Endorsement;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -65,7 +64,7 @@ final class AmountsVerifier {
         return Jobs.job(() -> witnessed(all), witnessed -> {
             List<Pending> senders = List.copyOf(taken.keySet());
             for (int i = 0; i < all.size(); i++) {
-                conclude(senders.get(i), all.get(i).cents(), witnessed.get(i));
+                conclude(senders.get(i), all.get(i).cents().amounts(), witnessed.get(i));
             }
             queue();
         });
@@ -79,8 +78,8 @@ final class AmountsVerifier {
         return Endorsement.sufficient(self.cluster(), claims, self.cluster().overlap());
     }
 
-    private void conclude(Pending from, Cents cents, boolean witnessed) {
-        if (!witnessed || cents.packed().length != Long.BYTES * from.state.source.size()) {
+    private void conclude(Pending from, long[] cents, boolean witnessed) {
+        if (!witnessed || cents.length != from.state.source.size()) {
             parts.peers().caught(from.sender);
         } else if (from.state.isLocked()) {
             self.host().mark(Mark.TRUSTED_AMOUNTS);

@@ -80,18 +80,6 @@ final class AnswerCollector {
         askSpares(answers, awaited, open, queued, nowNs);
     }
 
-    /** Asks all the rest as well, but for those who are far behind, so that the quickest make up the number. */
-    void askEveryone() {
-        for (int spare : order) {
-            if (!hasAsked(spare)
-                    && parts.peers().isWilling(spare)
-                    && question.eligible().test(spare)) {
-                askedNs.put(spare, parts.nowNs());
-                question.ask().accept(spare);
-            }
-        }
-    }
-
     /** Asks new validators until enough answers can be expected without the overdue ones. */
     private void askSpares(int answers, List<Integer> awaited, IntPredicate open, IntPredicate queued, long nowNs) {
         long expected = answers

@@ -4,6 +4,8 @@ import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Enough;
+import gavel.core.message.OpeningMessage.Invite;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
 import gavel.core.message.OpeningMessage.Shared;
@@ -21,10 +23,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This validator as the opener of one chunk. It asks only a quorum, and spares in place of those who fail it.
- * For the last few chunks it asks everyone, and takes the quickest.
+ * After the close it invites the rest too, and takes the quickest, so idle machines relieve those that are behind.
  *
  * <pre>
  * collecting -> proposed     a quorum's shares have come, and are combined
@@ -46,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  * whom it has asked, and a member that was replaced is asked again only after all who were replaced less often.
  */
 final class Attempt {
-    /** A lane's last chunk, and the two that a rush may have on their way before it. */
-    private static final int LAST_CHUNKS_FOR_EACH = 3;
-
     private final ChunkState state;
     private final Form form;
     private final Parts parts;
@@ -57,6 +58,7 @@ final class Attempt {
     private final Map<Integer, Shared> shares = new HashMap<>();
     private final Map<Integer, Confirm> confirmations = new HashMap<>();
     private final Map<Integer, Integer> timesReplaced = new HashMap<>();
+    private final Set<Integer> invited = new HashSet<>();
     private @Nullable Proposal proposal;
     private AnswerCollector answers;
     /** Each proposal waits longer, so that in the end no honest member is replaced. */
@@ -80,7 +82,7 @@ final class Attempt {
     }
 
     void onShared(int sender, Shared shared) {
-        if (answers.hasAsked(sender)) {
+        if (expects(sender)) {
             shares.putIfAbsent(sender, shared);
             step();
         }
@@ -106,8 +108,8 @@ final class Attempt {
             beginRound(null);
         }
         answers.advance();
-        if (proposal == null && answers.outcome().isEmpty() && isAmongTheLast()) {
-            answers.askEveryone();
+        if (proposal == null && answers.outcome().isEmpty() && parts.turns().closed()) {
+            invite();
         }
         if (isConfirmed()) {
             parts.jobs().add(Step.JUDGE, self.validator(), state.id, this::judge);
@@ -116,12 +118,19 @@ final class Attempt {
         }
     }
 
-    /** The results wait for the slowest of these few chunks, and the shard has cores to spare. */
-    private boolean isAmongTheLast() {
-        return parts.turns().hurried()
-                && parts.peers().quorumBacklogNs() == 0
-                && parts.chunks().uncombined().size()
-                        <= LAST_CHUNKS_FOR_EACH * self.cluster().size();
+    private void invite() {
+        for (int spare : state.order) {
+            if (!answers.hasAsked(spare)
+                    && parts.peers().isWilling(spare)
+                    && parts.blinds().admit(spare, form)
+                    && invited.add(spare)) {
+                self.send(spare, new Invite(parts.auction(), state.id, form));
+            }
+        }
+    }
+
+    private boolean expects(int validator) {
+        return answers.hasAsked(validator) || invited.contains(validator);
     }
 
     private AnswerCollector collect(Collection<Integer> members) {
@@ -171,6 +180,9 @@ final class Attempt {
         return answers.outcome().flatMap(chosen -> {
             SortedMap<Integer, Proposal.Member> members = new TreeMap<>();
             chosen.forEach(validator -> members.put(validator, member(validator)));
+            state.order.stream()
+                    .filter(validator -> expects(validator) && !shares.containsKey(validator))
+                    .forEach(validator -> self.send(validator, new Enough(parts.auction(), state.id, form)));
             return Jobs.job(() -> Proposal.combine(state.source.checked().ciphertexts(), members), this::propose);
         });
     }
@@ -185,7 +197,10 @@ final class Attempt {
 
     private void propose(Proposal.Outcome outcome) {
         switch (outcome) {
-            case Proposal.Liars(List<Integer> liars) -> liars.forEach(parts.peers()::caught);
+            case Proposal.Liars(List<Integer> liars) -> {
+                liars.forEach(parts.peers()::caught);
+                beginRound(null);
+            }
             case Proposal.Combined(Proposal made) when !isOver() && !isConfirmed() -> beginRound(made);
             case Proposal.Combined _ -> {}
         }
@@ -252,6 +267,7 @@ final class Attempt {
         proposal = made;
         proposals += made == null ? 0 : 1;
         confirmations.clear();
+        invited.clear();
         answers = collect(made == null ? shares.keySet() : made.members().keySet());
     }
 }

@@ -6,7 +6,6 @@ import gavel.core.message.OpeningMessage.Shared;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyCheck;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Openable;
@@ -48,7 +47,8 @@ final class ChunkState {
     /** A verified blinded combination that is waiting for the blinds. Those who confirmed it can check its keys. */
     record Locked(Combination combination, Openable openable, Optional<KeyCheck> keyCheck) implements Stage {}
 
-    record Open(Cents cents) implements Stage {}
+    /** Nobody may change the array. */
+    record Open(long[] cents) implements Stage {}
 
     final ChunkId id;
     final Source source;

@@ -126,8 +126,7 @@ final class Chunks {
             return Optional.empty();
         }
         SortedMap<ChunkId, long[]> amounts = new TreeMap<>();
-        found.forEach(
-                (id, state) -> amounts.put(id, ((Open) state.stage()).cents().amounts()));
+        found.forEach((id, state) -> amounts.put(id, ((Open) state.stage()).cents()));
         return Optional.of(Opened.of(amounts));
     }
 

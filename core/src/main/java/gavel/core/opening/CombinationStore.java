@@ -4,6 +4,7 @@ import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
 import gavel.core.message.OpeningMessage.Ask;
+import gavel.core.message.OpeningMessage.Invite;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
 import gavel.core.message.OpeningMessage.Want;
@@ -17,7 +18,6 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.KeyCheck;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
@@ -91,7 +91,7 @@ final class CombinationStore {
     /** Does what is now possible about a sender's messages for a chunk. */
     void review(ChunkState state, int sender) {
         if (!(state.stage() instanceof Uncombined chunk)) {
-            List.of(Proved.class, Whole.class).forEach(kind -> inbox.take(sender, state.id, kind));
+            List.of(Invite.class, Proved.class, Whole.class).forEach(kind -> inbox.take(sender, state.id, kind));
             boolean asked = inbox.take(sender, state.id, Ask.class).isPresent();
             boolean proposed = inbox.take(sender, state.id, Propose.class).isPresent();
             if ((asked || proposed) && sender != self.validator()) {
@@ -165,8 +165,8 @@ final class CombinationStore {
         Combination combination = whole.combination();
         return openableIfProved(source, whole, shareKeys)
                 .map(openable -> whole.form() == Form.PLAIN
-                        ? new Open(Cents.of(source.bodies(openable)
-                                .amounts(combination.claim().elements())))
+                        ? new Open(source.bodies(openable)
+                                .amounts(combination.claim().elements()))
                         : new Locked(combination, openable, keyCheck));
     }
 

@@ -63,6 +63,7 @@ final class Jobs {
 
     private final SequencedMap<Record, Plan> optional = new LinkedHashMap<>();
 
+    private int limit = Integer.MAX_VALUE;
     private long longJobNs;
     private boolean stopped;
 
@@ -93,16 +94,21 @@ final class Jobs {
         }
     }
 
-    /** Work that only saves time. It runs when a worker would be idle, and is no backlog. */
+    /** Work that only saves time. It runs when a worker would be idle, and is no backlog. The newest goes first, since others reach it last. */
     void addOptional(Record subject, Plan plan) {
         if (!stopped && !isRunning(Step.OPTIONAL, self.validator(), subject)) {
-            optional.put(subject, plan);
+            optional.putLast(subject, plan);
             startMore();
         }
     }
 
     boolean isRunning(Step step, int sender, Record subject) {
         return running.containsKey(new Key(new Line(step, sender), subject));
+    }
+
+    /** Whether this validator's shares of the subject are being made, as needed work or as optional. */
+    boolean isSharing(Record subject) {
+        return isRunning(Step.SHARE, self.validator(), subject) || isRunning(Step.OPTIONAL, self.validator(), subject);
     }
 
     /** Whether a new job would have to wait. While one job's end is being handled, its place is already spoken for. */
@@ -112,11 +118,13 @@ final class Jobs {
 
     private boolean isFull() {
         // Twice the threads, so that none stands idle while the core thread hands out the next job.
-        return running.size() >= 2 * threads();
+        return running.size() >= Math.min(limit, 2 * host.workers());
     }
 
-    private int threads() {
-        return priority.get().threads(host.workers());
+    /** From now on, no job starts while so many are running. */
+    void limit(int jobs) {
+        limit = jobs;
+        startMore();
     }
 
     /** How long the longer jobs have lately taken, which on a starved machine is far more than their arithmetic. */
@@ -161,17 +169,19 @@ final class Jobs {
 
             next.getValue().plan().prepare().ifPresent(job -> start(new Key(line, next.getKey()), job, priority.get()));
         }
-        while (waiting.isEmpty() && running.size() < threads() && !optional.isEmpty()) {
-            Map.Entry<Record, Plan> next = optional.pollFirstEntry();
+        while (waiting.isEmpty() && running.size() < Math.min(limit, mostWorkers()) && !optional.isEmpty()) {
+            Map.Entry<Record, Plan> next = optional.pollLastEntry();
             Key key = new Key(new Line(Step.OPTIONAL, self.validator()), next.getKey());
             next.getValue().prepare().ifPresent(job -> start(key, job, priority.get()));
         }
     }
 
-    /**
-     * Shares are the long jobs. They leave a quarter of the workers to a chunk's later steps, which would wait behind them.
-     * Keys go first, because only this validator has prepared them, and any member can be a witness.
-     */
+    /** Long jobs leave a quarter of the workers to a chunk's later steps, which would wait behind them. */
+    private int mostWorkers() {
+        return host.workers() - host.workers() / 4;
+    }
+
+    /** Keys go first, because only this validator has prepared them, and any member can be a witness. */
     private @Nullable Line nextLine() {
         Line keys = new Line(Step.UNBLIND, self.validator());
         if (waiting.containsKey(keys)) {
@@ -181,7 +191,7 @@ final class Jobs {
                 .filter(key -> key.line().step() == Step.SHARE)
                 .count();
         return waiting.keySet().stream()
-                .filter(line -> line.step() != Step.SHARE || sharing < host.workers() - host.workers() / 4)
+                .filter(line -> line.step() != Step.SHARE || sharing < mostWorkers())
                 .findFirst()
                 .orElse(null);
     }

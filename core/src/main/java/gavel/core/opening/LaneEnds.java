@@ -29,7 +29,11 @@ final class LaneEnds {
 
     void advance() {
         for (ChunkId id : parts.chunks().unfinished()) {
-            parts.jobs().add(Step.SHARE, parts.self().validator(), new Task(id), () -> extend(id));
+            if (expectsToBeAsked(id)) {
+                parts.jobs().add(Step.SHARE, parts.self().validator(), new Task(id), () -> extend(id));
+            } else {
+                parts.jobs().addOptional(new Task(id), () -> extend(id));
+            }
         }
     }
 
@@ -38,7 +42,10 @@ final class LaneEnds {
         Optional<Prefix> done = parts.chunks().prefix(id);
         int from = id.start() + done.map(Prefix::size).orElse(0);
         int to = Opened.length(firm);
-        if (to <= from || to >= id.end() || parts.chunks().get(id).isPresent() || !expectsToBeAsked(id)) {
+        if (to <= from
+                || to >= id.end()
+                || parts.chunks().get(id).isPresent()
+                || parts.jobs().isSharing(new Task(id))) {
             return Optional.empty();
         }
         List<CheckedBatch> batches = Source.holding(firm, from, to);
@@ -54,10 +61,9 @@ final class LaneEnds {
     }
 
     private boolean expectsToBeAsked(ChunkId id) {
-        return parts.peers().quorumBacklogNs() == 0
-                || parts.turns().order(id).stream()
-                        .filter(parts.peers()::isAble)
-                        .limit(parts.self().cluster().quorum())
-                        .anyMatch(validator -> validator == parts.self().validator());
+        return parts.turns().order(id).stream()
+                .filter(parts.peers()::isAble)
+                .limit(parts.self().cluster().quorum())
+                .anyMatch(validator -> validator == parts.self().validator());
     }
 }

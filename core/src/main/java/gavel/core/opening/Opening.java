@@ -8,6 +8,7 @@ import gavel.core.lane.FirmLanes;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Enough;
 import gavel.core.message.OpeningMessage.Held;
 import gavel.core.message.OpeningMessage.OfChunk;
 import gavel.core.message.OpeningMessage.Release;
@@ -49,6 +50,9 @@ public final class Opening {
     private static final Duration TICK = Duration.ofMillis(20);
     /** A chunk that is found so long after its last bid most likely has a combination elsewhere. */
     private static final Duration COMBINED_AFTER = Duration.ofSeconds(2);
+
+    /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
+    private static final long LAST_NS = Duration.ofSeconds(5).toNanos();
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
     private record Conditions(
@@ -129,6 +133,9 @@ public final class Opening {
             return;
         }
         parts.turns().refresh();
+        boolean yields = !parts.turns().closed()
+                && self.host().wallNs() >= auction.listing().closeNs() - LAST_NS;
+        parts.jobs().limit(yields ? self.host().spareWorkers() : Integer.MAX_VALUE);
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();
@@ -151,8 +158,7 @@ public final class Opening {
         }
         combinations.fetchOverdue();
         opener.advance();
-        if (!parts.turns().hurried()
-                && self.host().wallNs() >= auction.listing().closeNs()) {
+        if (parts.turns().closed() && !parts.turns().hurried()) {
             laneEnds.advance();
         }
         releaser.advance();
@@ -175,6 +181,7 @@ public final class Opening {
             case Shared shared -> opener.attempt(shared.chunk()).ifPresent(attempt -> attempt.onShared(sender, shared));
             case Confirm confirm ->
                 opener.attempt(confirm.chunk()).ifPresent(attempt -> attempt.onConfirm(sender, confirm));
+            case Enough enough -> sharer.onEnough(sender, enough.chunk());
             case OfChunk waiting -> {
                 parts.inbox().put(sender, waiting);
                 parts.chunks().get(waiting.chunk()).ifPresent(state -> review(state, sender));
@@ -216,9 +223,7 @@ public final class Opening {
 
     /** A job keeps the priority that it starts with, so this rises at the close and does not wait for the cut. */
     private Priority priority() {
-        boolean closed = parts.turns().hurried()
-                || self.host().wallNs() >= auction.listing().closeNs();
-        return closed && auction.stage() != Stage.SETTLED ? Priority.NORMAL : Priority.BACKGROUND;
+        return parts.turns().closed() && auction.stage() != Stage.SETTLED ? Priority.NORMAL : Priority.BACKGROUND;
     }
 
     private void onBlindsOpen(OpenBlinds open) {

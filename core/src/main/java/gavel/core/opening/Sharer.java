@@ -3,6 +3,7 @@ package gavel.core.opening;
 import gavel.core.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Invite;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.opening.ChunkState.Offer;
@@ -11,6 +12,7 @@ import gavel.core.opening.Gate.Permit;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
@@ -32,13 +34,15 @@ final class Sharer {
 
     /** Does what is now possible about an opener's messages for a chunk that has no combination here. */
     void review(ChunkState state, Uncombined given, int opener) {
-        if (inbox.peek(opener, state.id, Ask.class).isPresent()) {
+        if (wantsShares(opener, state.id)) {
             given.begunElsewhere = true;
             if (given.shared != null) {
-                inbox.take(opener, state.id, Ask.class);
+                onEnough(opener, state.id);
                 parts.self().send(opener, given.shared);
-            } else {
+            } else if (inbox.peek(opener, state.id, Ask.class).isPresent()) {
                 parts.jobs().add(Step.SHARE, parts.self().validator(), state.id, () -> share(state, given));
+            } else {
+                parts.jobs().addOptional(state.id, () -> share(state, given));
             }
         }
         inbox.peek(opener, state.id, Propose.class).ifPresent(propose -> {
@@ -52,11 +56,26 @@ final class Sharer {
         });
     }
 
+    void onEnough(int opener, ChunkId chunk) {
+        inbox.take(opener, chunk, Ask.class);
+        inbox.take(opener, chunk, Invite.class);
+    }
+
+    private boolean wantsShares(int opener, ChunkId chunk) {
+        return inbox.peek(opener, chunk, Ask.class).isPresent()
+                || inbox.peek(opener, chunk, Invite.class).isPresent();
+    }
+
     private Optional<Job<?>> share(ChunkState state, Uncombined given) {
+        if (state.isCombined()
+                || given.shared != null
+                || parts.jobs().isSharing(state.id)
+                || state.order.stream().noneMatch(opener -> wantsShares(opener, state.id))) {
+            return Optional.empty();
+        }
         Form form = parts.gate().ownForm();
         return parts.gate()
                 .permit(form)
-                .filter(_ -> !state.isCombined() && given.shared == null)
                 .flatMap(permit -> Jobs.job(() -> state.source.shares(permit, form), shares -> {
                     given.shared = new Shared(parts.auction(), state.id, form, shares);
                     review.accept(state);

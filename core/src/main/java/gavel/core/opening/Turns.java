@@ -133,6 +133,11 @@ final class Turns {
         return jobs.busy() ? BUSY_FACTOR : 1;
     }
 
+    /** Whether bidding has ended, by this validator's clock or by the log. */
+    boolean closed() {
+        return hurried() || self.host().wallNs() >= auction.listing().closeNs();
+    }
+
     /** Whether someone is waiting for the result, as opposed to working ahead of the close. */
     boolean hurried() {
         return auction.cut(self.shard()).isPresent();

@@ -97,10 +97,10 @@ final class Unblinder {
             return;
         }
         Turns turns = parts.turns();
-        List.copyOf(parts.chunks().locked()).reversed().stream()
+        parts.chunks().locked().stream()
                 .filter(state -> turns.isDue(state, TURN_NS)
                         || (turns.place(state) == 1 && parts.nowNs() - turns.readyNs(state) >= TURN_NS))
-                .sorted(Comparator.comparingInt(turns::place))
+                .sorted(Comparator.comparingInt(turns::place).reversed())
                 .forEachOrdered(state -> parts.jobs().addOptional(state.id, () -> unblind(state)));
     }
 
@@ -162,7 +162,7 @@ final class Unblinder {
                                 state, locked.combination().members(), done.keys(), done.cents(), done.endorsement());
                     }
                     endorsed.put(state.id, done.endorsement());
-                    parts.chunks().move(state, new Open(done.cents()));
+                    parts.chunks().move(state, new Open(done.cents().amounts()));
                     onProgress.accept(state);
                 });
     }
@@ -177,9 +177,9 @@ final class Unblinder {
                 .filter(_ -> !parts.peers().isLiar(sender))
                 .flatMap(keys -> switch (state.stage()) {
                     case Locked locked -> check(state, sender, locked, keys.keys());
-                    case Open(Cents cents) ->
+                    case Open(long[] cents) ->
                         Jobs.job(
-                                () -> witnesses.endorse(state.id, cents),
+                                () -> witnesses.endorse(state.id, Cents.of(cents)),
                                 endorsement -> answer(state, sender, endorsement));
                     case Uncombined _ -> Optional.empty();
                 });
@@ -201,7 +201,7 @@ final class Unblinder {
                     right.ifPresentOrElse(
                             done -> {
                                 answer(state, sender, done.endorsement());
-                                parts.chunks().move(state, new Open(done.cents()));
+                                parts.chunks().move(state, new Open(done.cents().amounts()));
                             },
                             () -> parts.peers().caught(sender));
                     onProgress.accept(state);

@@ -135,13 +135,13 @@ final class Witnesses {
         }
     }
 
-    /** A member with fewer unanswered than {@code limit}, or else anyone with none, or else zero. */
+    /** A willing member with fewer unanswered than {@code limit}, or else anyone with none, or else zero. */
     private int leastBusy(Hearing hearing, int limit) {
         long open = parts.peers().able() & ~hearing.awaited & ~hearing.signed;
         int best = 0;
         int leastLoad = limit + 1;
         for (int validator : hearing.order) {
-            boolean member = (hearing.members & 1L << validator) != 0;
+            boolean member = (hearing.members & parts.peers().willing() & 1L << validator) != 0;
             int load = unanswered[validator] + (member ? 0 : limit);
             if ((open & 1L << validator) != 0 && unanswered[validator] < limit && load < leastLoad) {
                 best = validator;

@@ -77,6 +77,11 @@ public record ProcessHost(CoreThread core, Workers pool, Network<Message> networ
     }
 
     @Override
+    public int spareWorkers() {
+        return pool.spare();
+    }
+
+    @Override
     public int workers() {
         return pool.count();
     }

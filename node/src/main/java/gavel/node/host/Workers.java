@@ -1,6 +1,7 @@
 package gavel.node.host;
 
 import gavel.core.Host.Priority;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -12,19 +13,18 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A pool of threads for each priority. Ordering one queue would not be enough: an urgent job would still wait for a
+ * A thread for each core at each priority. Ordering one queue would not be enough: an urgent job would still wait for a
  * long one to end, and the network and core threads would share the cores equally with it. So the less urgent threads
  * run at a higher niceness, and the kernel takes a core from them in the middle of a job.
- *
- * <p>Background work gets only half of the cores. Niceness counts for nothing against other sessions' processes, and a
- * thread that wakes on a full machine waits for the end of a time slice, several times in each receipt.
  */
 public final class Workers implements AutoCloseable {
     private final Map<Priority, ThreadPoolExecutor> pools = new EnumMap<>(Priority.class);
     private final int count;
+    private final SpareCores spare;
 
     public Workers(int count) {
         this.count = count;
+        this.spare = new SpareCores(Path.of("/proc/stat"), count);
         for (Priority priority : Priority.values()) {
             ThreadFactory named = Thread.ofPlatform()
                     .name(priority.name().toLowerCase(Locale.ROOT) + "-", 1)
@@ -34,12 +34,11 @@ public final class Workers implements AutoCloseable {
                 Niceness.raise(niceness(priority));
                 loop.run();
             });
-            int threads = priority.threads(count);
             pools.put(
                     priority,
                     new ThreadPoolExecutor(
-                            threads,
-                            threads,
+                            count,
+                            count,
                             0,
                             TimeUnit.SECONDS,
                             new LinkedBlockingQueue<>(),
@@ -50,6 +49,11 @@ public final class Workers implements AutoCloseable {
 
     public Executor at(Priority priority) {
         return pool(priority);
+    }
+
+    /** For one thread. */
+    int spare() {
+        return spare.jobs(System.nanoTime());
     }
 
     public int waiting(Priority priority) {

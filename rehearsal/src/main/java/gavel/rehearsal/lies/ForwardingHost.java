@@ -47,6 +47,11 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
+    public int spareWorkers() {
+        return host.spareWorkers();
+    }
+
+    @Override
     public int workers() {
         return host.workers();
     }
