@@ -69,9 +69,6 @@ final class TickInbox {
             int sender = arrival.sender();
             LaneMessage.Tick tick = arrival.tick();
             for (Votes list : tick.votes()) {
-                if (!replica.votes().wants(list)) {
-                    continue;
-                }
                 BooleanSupplier verdict = list.validator() == sender
                         ? list.check(replica.auction(), self.shard(), checks)
                         : Checks.FAILED;

@@ -66,17 +66,6 @@ final class VoteCollector {
         }
     }
 
-    /** Whether a list could give a certificate, or an earlier one. A third come too late, and are not worth a check. */
-    boolean wants(Votes votes) {
-        for (BatchId batch : votes.batches().ids()) {
-            BatchVotes heard = byBatch.get(batch);
-            if (heard == null || votes.timeNs() <= heard.certifiedByNs) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Counts a list that came from its signer. */
     void add(Votes received) {
         Votes votes = withSharedBoots(received);
