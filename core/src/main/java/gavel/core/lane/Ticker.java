@@ -30,8 +30,8 @@ final class Ticker {
         SYNCING
     }
 
-    /** Signing is about a tenth of what a tick costs whatever it carries, so ticks take a tenth of a machine at most. */
-    private static final int SPACING_PER_SIGNING_TIME = 96;
+    /** Signing is about a twentieth of what a tick costs whatever it carries, so ticks take under half of a machine. */
+    private static final int SPACING_PER_SIGNING_TIME = 48;
 
     private static final long LONGEST_SPACING_NS = Duration.ofMillis(64).toNanos();
 
