@@ -120,6 +120,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote",
                             2,
                             3)
+                    .in("core.lane.Voter", ".map(batch.header()::aimFor)", ".map(_ -> batch.header().aimNs())")
                     .in("core.lane.Voter", "|| !lane.backs(claim)", ""),
             bug("an aim acked before the clock", STAMPS_FOLLOW_HONEST_CLOCKS, 4, 1)
                     .in("core.lane.Voter", "aimNs < wallNs && aimNs <=", "aimNs < closeNs && aimNs <="),
@@ -291,6 +292,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Voter",
                             "ackedAfterCut.add(lane.id())) {",
                             "ackedAfterCut.add(lane.id())) { lane.candidate(lane.goal() + 1).ifPresent(batch -> addAck(batch, new Claim(lane.id(), batch.number(), closeNs - 1)));"),
+            bug("acks with the report of a boot that found the seal", LATE_ACKS_FOLLOW_THE_CUT, 6, 7)
+                    .on("POWER_CUT")
+                    .in("core.close.Closing", "if (wasOpen) {", "if (true) {"),
+            bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out", 4, 22)
+                    .in("core.close.Closing", "reported = lanes.tips().report();", "reported = atSeal; lanes.tips().report();")
+                    .in("core.close.Closing", "announced = true;", "announced = true; atSeal = lanes.tips().report();")
+                    .in("core.close.Closing", "private boolean wasOpen;", "private boolean wasOpen; private Cut atSeal;"),
             bug("a late ack for another stamp", LATE_ACKS_FOLLOW_THE_CUT, 1, 3)
                     .in(
                             "core.lane.Voter",

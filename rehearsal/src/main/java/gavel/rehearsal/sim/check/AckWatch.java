@@ -20,6 +20,7 @@ import gavel.protocol.quorum.Voice;
 import gavel.protocol.quorum.Vote;
 import gavel.rehearsal.sim.cast.Sale;
 import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Disk;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -85,6 +86,7 @@ final class AckWatch {
     private final Map<BatchId, Later> later = new HashMap<>();
     private final LatestStamp receipted = new LatestStamp();
     private final Map<Integer, LatestStamp> receiptedBySigner = new HashMap<>();
+    private final Map<Disk, List<Claim>> ackedWithReport = new HashMap<>();
     private @Nullable Reach logged;
 
     AckWatch(Cluster cluster, Sale sale, int shard, Set<Integer> liars, LaneWatch lanes, Agenda agenda) {
@@ -101,7 +103,7 @@ final class AckWatch {
         switch (message) {
             case LaneMessage.ProposeCut(var auction, var cut) -> proposed.put(CutProof.statement(auction, cut), cut);
             case LaneMessage.Tick tick when honest -> onTick(from, tick);
-            case LaneMessage.Sealed sealed when honest && logged == null -> onReport(sealed.report());
+            case LaneMessage.Sealed sealed when honest && logged == null -> onReport(from, sealed.report());
             case LaneMessage.AttestCut attest when honest -> onAttested(from, attest.statement());
             default -> {}
         }
@@ -144,11 +146,14 @@ final class AckWatch {
                             + (cut == null ? "no cut is logged" : "is not the cut's"));
             return;
         }
+        if (withReport) {
+            ackedWithReport.computeIfAbsent(from.disk(), _ -> new ArrayList<>()).add(claim);
+        }
         lanes.requireTrueStamp(shard, claim, what);
         if (logged == null && !withReport) {
             boolean isAim = lanes.certifiable(shard, claim.lane(), claim.number())
                             .orElseThrow()
-                            .aimNs()
+                            .aimFor(claim.stampNs())
                     == claim.stampNs();
             STAMPS_FOLLOW_HONEST_CLOCKS.require(
                     !isAim || claim.stampNs() <= from.latestWallNs(), () -> what + " is ahead of its clock");
@@ -200,7 +205,11 @@ final class AckWatch {
         }
     }
 
-    private void onReport(Report report) {
+    private void onReport(Machine from, Report report) {
+        for (Claim claim : Objects.requireNonNullElse(ackedWithReport.remove(from.disk()), List.<Claim>of())) {
+            LATE_ACKS_FOLLOW_THE_CUT.require(
+                    reach(report.claims()).has(claim), () -> from + " acked " + claim + " and left it out of its report");
+        }
         Vote vote = report.vote();
         List<Object> key = List.of(vote.validator(), vote.boots(), report.claims());
         if (!reports.containsKey(key)) {
