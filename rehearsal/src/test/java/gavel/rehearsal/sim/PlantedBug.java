@@ -296,9 +296,15 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("POWER_CUT")
                     .in("core.close.Closing", "if (wasOpen) {", "if (true) {"),
             bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out", 4, 22)
-                    .in("core.close.Closing", "reported = lanes.tips().report();", "reported = atSeal; lanes.tips().report();")
+                    .in(
+                            "core.close.Closing",
+                            "reported = lanes.tips().report();",
+                            "reported = atSeal; lanes.tips().report();")
                     .in("core.close.Closing", "announced = true;", "announced = true; atSeal = lanes.tips().report();")
-                    .in("core.close.Closing", "private boolean wasOpen;", "private boolean wasOpen; private Cut atSeal;"),
+                    .in(
+                            "core.close.Closing",
+                            "private boolean wasOpen;",
+                            "private boolean wasOpen; private Cut atSeal;"),
             bug("a late ack for another stamp", LATE_ACKS_FOLLOW_THE_CUT, 1, 3)
                     .in(
                             "core.lane.Voter",

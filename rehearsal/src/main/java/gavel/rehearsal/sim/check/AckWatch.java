@@ -208,7 +208,8 @@ final class AckWatch {
     private void onReport(Machine from, Report report) {
         for (Claim claim : Objects.requireNonNullElse(ackedWithReport.remove(from.disk()), List.<Claim>of())) {
             LATE_ACKS_FOLLOW_THE_CUT.require(
-                    reach(report.claims()).has(claim), () -> from + " acked " + claim + " and left it out of its report");
+                    reach(report.claims()).has(claim),
+                    () -> from + " acked " + claim + " and left it out of its report");
         }
         Vote vote = report.vote();
         List<Object> key = List.of(vote.validator(), vote.boots(), report.claims());
