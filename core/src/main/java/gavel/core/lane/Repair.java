@@ -185,9 +185,9 @@ final class Repair {
         self.send(comparedWith, new LaneMessage.Have(replica.auction(), heights));
     }
 
-    /** Only where the owner has recorded the batch, but later than this process acked it. */
+    /** Only where the owner has recorded the batch, but later than this process acked it. No record follows the close. */
     private void remindOwner(Lane lane) {
-        if (!replica.isCut() && lane.id().owner() != self.validator()) {
+        if (!replica.isClosing() && lane.id().owner() != self.validator()) {
             List<BatchCertificate> behindClaims = lane.claims().stream()
                     .filter(claim -> claim.number() <= lane.recorded().height())
                     .flatMap(claim -> lane.certificates().of(claim.number()).stream())

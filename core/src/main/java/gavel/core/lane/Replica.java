@@ -197,6 +197,11 @@ final class Replica {
         keepsCertificates = true;
     }
 
+    /** Whether bidding has ended here, or at a quorum. */
+    boolean isClosing() {
+        return keepsCertificates || isCut();
+    }
+
     /** Writes what has changed. Whatever a message relies on must be saved, and then synced, before it leaves. */
     void save() {
         if (!keepsCertificates) {

@@ -4,45 +4,52 @@ import gavel.core.Self;
 import gavel.core.message.LogMessage;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * Measures the round trip to every peer while results wait on the log. That shows who is dead, deaf or far behind
  * sooner than heartbeats do, and how long an honest leader needs for a block.
  */
 final class PeerProbes {
-    private static final long PERIOD_NS = Duration.ofMillis(50).toNanos();
+    private static final long LEAST_PERIOD_NS = Duration.ofMillis(50).toNanos();
+
+    /** A round of probes costs as much as a block's votes, so machines that are slow to answer get fewer. */
+    private static final int ROUND_TRIPS_PER_PERIOD = 3;
 
     /** More than a pause of the collector. */
     private static final long LATE_NS = Duration.ofMillis(100).toNanos();
 
     private final Self self;
-    private final Timing.Pace pace;
 
-    /** For each validator from 0, when the latest probe that it has answered was made, and how long that one took. */
-    private final long[] answeredNs;
-
+    /** For each validator from 0, how long its latest answer took, and since when it has owed another. */
     private final long[] roundTripsNs;
+
+    private final OptionalLong[] owedSinceNs;
+    private long probedNs;
     private boolean syncing;
 
     PeerProbes(Self self) {
         this.self = self;
-        this.pace = new Timing.Pace(self.host(), PERIOD_NS);
-        this.answeredNs = new long[self.cluster().size()];
         this.roundTripsNs = new long[self.cluster().size()];
+        this.owedSinceNs = new OptionalLong[self.cluster().size()];
         reset();
     }
 
     /** Forgets all answers, and counts nobody as late. */
     void reset() {
-        Arrays.fill(answeredNs, nowNs() - PERIOD_NS);
         Arrays.fill(roundTripsNs, 0);
+        Arrays.fill(owedSinceNs, OptionalLong.empty());
+        probedNs = nowNs() - LEAST_PERIOD_NS;
     }
 
     /** Like a vote, a probe waits for the disk, so that a slow one here is not blamed on the leader. */
     void sendIfDue() {
-        if (!syncing && pace.due()) {
+        long periodNs = Math.clamp(ROUND_TRIPS_PER_PERIOD * roundTripNs(), LEAST_PERIOD_NS, Timing.RESEND_NS);
+        if (!syncing && nowNs() - probedNs >= periodNs) {
             syncing = true;
-            LogMessage.Probe probe = new LogMessage.Probe(nowNs());
+            probedNs = nowNs();
+            Arrays.setAll(owedSinceNs, at -> OptionalLong.of(owedSinceNs[at].orElse(probedNs)));
+            LogMessage.Probe probe = new LogMessage.Probe(probedNs);
             self.store().afterSync(() -> {
                 syncing = false;
                 self.broadcast(probe);
@@ -51,30 +58,28 @@ final class PeerProbes {
     }
 
     void onEcho(int sender, long sentNs) {
-        if (sentNs - answeredNs[sender - 1] > 0 && nowNs() - sentNs >= 0) {
-            answeredNs[sender - 1] = sentNs;
+        if (owedSinceNs[sender - 1].isPresent() && probedNs - sentNs >= 0) {
             roundTripsNs[sender - 1] = nowNs() - sentNs;
+            owedSinceNs[sender - 1] = sentNs == probedNs ? OptionalLong.empty() : OptionalLong.of(probedNs);
         }
     }
 
-    /** Whether this validator is well behind a quorum with its answers. If all are slow, no other leader would help. */
+    /** Whether this validator is far slower than a quorum. The slower they all are, the less another leader would help. */
     boolean isLate(int validator) {
-        return nowNs() - answeredNs[validator - 1] - quorumSilenceNs() >= LATE_NS;
+        return delayNs(validator) >= LATE_NS + 2 * roundTripNs();
     }
 
     /** How long a quorum took to answer, or has so far left a probe unanswered. */
     long roundTripNs() {
-        return Math.max(ofQuorum(roundTripsNs.clone()), quorumSilenceNs() - PERIOD_NS);
+        long[] delaysNs = new long[roundTripsNs.length];
+        Arrays.setAll(delaysNs, at -> delayNs(at + 1));
+        Arrays.sort(delaysNs);
+        return delaysNs[self.cluster().quorum() - 1];
     }
 
-    private long quorumSilenceNs() {
+    private long delayNs(int validator) {
         long nowNs = nowNs();
-        return ofQuorum(Arrays.stream(answeredNs).map(sentNs -> nowNs - sentNs).toArray());
-    }
-
-    private long ofQuorum(long[] timesNs) {
-        Arrays.sort(timesNs);
-        return timesNs[self.cluster().quorum() - 1];
+        return Math.max(roundTripsNs[validator - 1], nowNs - owedSinceNs[validator - 1].orElse(nowNs));
     }
 
     private long nowNs() {
