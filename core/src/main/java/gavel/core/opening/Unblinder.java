@@ -129,7 +129,7 @@ final class Unblinder {
         }
         return Jobs.job(
                 () -> new Unblinding(state.source.bodies(locked.openable()).u(), blinded(locked)), made -> {
-                    if (state.stage() == locked) {
+                    if (state.stage().equals(locked)) {
                         prepared.put(state.id, made);
                     }
                 });
