@@ -120,8 +120,9 @@ public final class Caller {
         }
     }
 
-    /** Call it on the connection's loop, with no write under way. {@code then} runs on the other, unless it has closed. */
+    /** Leaves the strangers' thread. Call it there, with no write under way. {@code then} runs on the other, unless it has closed. */
     void moveTo(EventLoop other, Runnable then) {
+        StrangerGate.remove(this);
         List<Runnable> waiting = new ArrayList<>();
         postponed = waiting;
         var _ = channel.deregister().addListener(_ -> {

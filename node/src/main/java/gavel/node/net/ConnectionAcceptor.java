@@ -4,11 +4,13 @@ import gavel.client.net.Frames;
 import gavel.client.net.Tls;
 import gavel.node.host.Niceness;
 import io.netty.bootstrap.ServerBootstrapConfig;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -38,6 +40,10 @@ final class ConnectionAcceptor implements AutoCloseable {
 
     /** The same as share work, so that neither can starve the other. */
     private static final int NICENESS = 10;
+
+    /** One small read in a turn, so that no connection holds a thread, and one that waits holds little. */
+    private static final RecvByteBufAllocator READS =
+            new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, 8 << 10).maxMessagesPerRead(1);
 
     /** Both ends of a connection, which is how Vert.x's public interface tells one from another. */
     private record Ends(SocketAddress remote, SocketAddress local) {}
@@ -72,18 +78,24 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
-        FairQueue handshakes = turnsOn(loop, Runnable::run, Integer.MAX_VALUE);
+        var turns = new StrangerGate.Turns(
+                turnsOn(loop, Runnable::run, Integer.MAX_VALUE), turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
         loop.execute(() -> Niceness.raise(NICENESS));
         return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext listener, Object accepted) {
                 Channel channel = (Channel) accepted;
                 channel.config().setOptions(http.childOptions());
+                channel.config().setRecvByteBufAllocator(READS);
                 Caller caller = new Caller(channel, loop, table);
                 SslHandler handler = tls.newHandler(channel.alloc());
                 var _ = loop.register(channel);
                 watcher.opened(channel, Optional.empty());
-                Handshake.start(caller, handler, handshakes, ready -> serve(caller, handler, http, ready));
+                channel.pipeline()
+                        .addLast(
+                                new StrangerGate(caller, turns),
+                                handler,
+                                new Handshake(caller, ready -> serve(caller, handler, http, ready)));
                 enter(caller);
             }
         };
@@ -135,11 +147,11 @@ final class ConnectionAcceptor implements AutoCloseable {
                 SocketAddress.inetSocketAddress((InetSocketAddress) channel.localAddress()));
         httpCallers.put(ends, caller);
         var _ = channel.closeFuture().addListener(_ -> httpCallers.remove(ends, caller));
-        caller.moveTo(http.childGroup().next(), () -> {
+        caller.execute(() -> caller.moveTo(http.childGroup().next(), () -> {
             // A tick answers many requests at once, and those of one connection then share a system call.
             channel.pipeline()
                     .addLast(new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true), http.childHandler());
             ready.run();
-        });
+        }));
     }
 }

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.client.net.Frames;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
 import java.util.List;
@@ -22,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FramedConnection extends ByteToMessageDecoder {
     private static final byte[] NOTHING = {};
-
-    /** One read in a turn, so that no connection holds the thread. */
-    private static final RecvByteBufAllocator READS =
-            new AdaptiveRecvByteBufAllocator(512, 1024, 32 << 10).maxMessagesPerRead(1);
 
     private final Caller caller;
     private final Consumer<Incoming> routes;
@@ -43,7 +37,6 @@ final class FramedConnection extends ByteToMessageDecoder {
         this.routes = routes;
         this.replies = new ReplyQueue(caller, unreadBytes, this::moveIfKnown);
         this.knownLoops = knownLoops;
-        caller.channel().config().setRecvByteBufAllocator(READS);
     }
 
     @Override

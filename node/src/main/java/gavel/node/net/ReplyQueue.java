@@ -6,10 +6,11 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
- * What a {@link FramedConnection} has yet to send. Replies that are ready together share a write. TLS gets a slice at a
- * time, so a client that does not read holds only what is counted here. For the connection's event loop.
+ * What a {@link FramedConnection} has yet to send. Replies that are ready together share a write. TLS gets one slice in a
+ * turn, so a large reply delays nobody else, and a client that does not read holds only what is counted here. For the connection's event loop.
  */
 final class ReplyQueue {
     private static final int SLICE_BYTES = 16 << 10;
@@ -62,13 +63,15 @@ final class ReplyQueue {
 
     private void write() {
         Channel channel = caller.channel();
-        boolean taken = false;
-        while (!replies.isEmpty() && channel.isWritable()) {
-            taken = channel.writeAndFlush(slice(channel)).isSuccess();
-        }
-        writeDue = false;
+        boolean taken = !replies.isEmpty()
+                && channel.isWritable()
+                && channel.writeAndFlush(slice(channel)).isSuccess();
         count();
-        if (taken && replies.isEmpty()) {
+        writeDue = !replies.isEmpty() && channel.isWritable();
+        if (writeDue) {
+            // A timer runs only after the loop has next looked at its sockets.
+            var _ = channel.eventLoop().schedule(() -> caller.execute(this::write), 0, TimeUnit.NANOSECONDS);
+        } else if (taken && replies.isEmpty()) {
             onDrained.run();
         }
     }

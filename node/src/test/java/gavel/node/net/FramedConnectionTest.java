@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -121,6 +122,25 @@ class FramedConnectionTest {
     }
 
     @Test
+    void aNewcomerGetsInAheadOfWhatStrangersHaveAlreadySent() throws Exception {
+        int floods = MOST_CONNECTIONS - 1;
+        int each = 3_000;
+        List<SSLSocket> strangers = new ArrayList<>();
+        for (int i = 0; i < floods; i++) {
+            strangers.add(connect());
+            ask(strangers.getLast(), Frames.PING);
+        }
+        for (SSLSocket stranger : strangers) {
+            for (int id = 0; id < each; id++) {
+                stranger.getOutputStream().write(head(id, "/costly", Frames.NO_BODY));
+            }
+        }
+        int before = arrived.get();
+        assertThat(ask(connect(), Frames.PING).status()).isEqualTo(204);
+        assertThat(arrived.get() - before).isLessThan(each);
+    }
+
+    @Test
     void aClientThatDoesNotReadMakesRoomForOneThatDoes() throws Exception {
         SSLSocket deaf = connect();
         for (String path : List.of("/large", "/shared", "/large", "/shared")) {
@@ -169,6 +189,7 @@ class FramedConnectionTest {
             }
             case "/large" -> request.reply(LARGE);
             case "/shared" -> request.reply("", new Incoming.SharedBody(LARGE));
+            case "/costly" -> LockSupport.parkNanos(1_000_000);
             case "/never" -> {}
             default -> request.fail(404, "no", new byte[0]);
         }

@@ -41,6 +41,7 @@ public final class Strangers implements AutoCloseable {
     private final HttpDialer dialer;
     private final Map<Target, Throng> throngs = new HashMap<>();
     private final LongAdder opened = new LongAdder();
+    private final LongAdder failed = new LongAdder();
     private final LongAdder displaced = new LongAdder();
     private final LongAdder readsServed = new LongAdder();
     private final LongAdder readsRefused = new LongAdder();
@@ -77,8 +78,8 @@ public final class Strangers implements AutoCloseable {
     }
 
     public String summary() {
-        return "Strangers opened %,d connections and lost %,d. Of their reads of shares, %,d were served and %,d not."
-                .formatted(opened.sum(), displaced.sum(), readsServed.sum(), readsRefused.sum());
+        return "Strangers opened %,d connections, failed to open %,d and lost %,d. Of their reads of shares, %,d were served and %,d not."
+                .formatted(opened.sum(), failed.sum(), displaced.sum(), readsServed.sum(), readsRefused.sum());
     }
 
     @Override
@@ -119,6 +120,7 @@ public final class Strangers implements AutoCloseable {
                             fill();
                         })
                         .onFailure(_ -> later(AFTER_REFUSAL, () -> {
+                            failed.increment();
                             dialling--;
                             fill();
                         }));
