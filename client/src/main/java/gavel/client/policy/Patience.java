@@ -13,8 +13,6 @@ final class Patience {
     /** A slow moment says nothing about a bid that is sent this much later. */
     private static final long MEMORY_NS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final int LATE_FACTOR = 3;
-
     private final double roundTrips;
 
     /** What validators that are far from each other need on a calm day, however near the client is to them. */
@@ -25,31 +23,18 @@ final class Patience {
     private long recentNs;
     private long recentAtNs;
 
-    /** @param roundTrips how many the step takes in a calm cluster */
+    /** @param roundTrips how many the step seldom exceeds in a calm cluster */
     Patience(double roundTrips) {
         this.roundTrips = roundTrips;
     }
 
-    /** A cluster that was late is falling behind, and will be later still. */
     long ns(long roundTripNs, long nowNs) {
-        if (wasLate(roundTripNs, nowNs)) {
-            return LATE_FACTOR * recentNs;
-        }
-        return Math.max(calmNs(roundTripNs), isFresh(nowNs) ? allowing(recentNs) : 0);
+        return Math.max(calmNs(roundTripNs), isFresh(nowNs) ? recentNs * 3 / 2 : 0);
     }
 
     /** The patience of a client that has seen nothing slow. */
     long calmNs(long roundTripNs) {
-        return allowing(usualNs(roundTripNs));
-    }
-
-    /** What the step seldom exceeds in a calm cluster. */
-    long usualNs(long roundTripNs) {
-        return Math.max((long) (roundTrips * roundTripNs), shortestNs * 3 / 2);
-    }
-
-    boolean wasLate(long roundTripNs, long nowNs) {
-        return isFresh(nowNs) && recentNs > 2 * calmNs(roundTripNs);
+        return Math.max((long) (roundTrips * roundTripNs), shortestNs * 5 / 4) + SLACK_NS;
     }
 
     /** Give it only the first answer to a bid, so that a few slow validators cannot raise it. */
@@ -62,10 +47,6 @@ final class Patience {
         shortestNs = nowNs - firstAtNs > 2 * MEMORY_NS ? leastNs : 0;
         recentNs = Math.max(1, isFresh(nowNs) && waitNs < recentNs ? (recentNs + waitNs) / 2 : waitNs);
         recentAtNs = nowNs;
-    }
-
-    private static long allowing(long usualNs) {
-        return usualNs * 5 / 4 + SLACK_NS;
     }
 
     private boolean isFresh(long nowNs) {

@@ -15,7 +15,7 @@ final class Route {
         FULL,
         /** It lied, hung up or said that it cannot serve. */
         FAILED,
-        /** It has said nothing at all since it was late. */
+        /** It has said nothing at all, and a handshake, a pong or a notice is overdue. */
         SILENT
     }
 
@@ -44,12 +44,20 @@ final class Route {
     private long pingedNs;
     private boolean pinging;
 
+    /** Whether it has been asked something since it was last heard, and by when it should have answered. */
+    private boolean owing;
+
+    private long dueNs;
+
     Route(int validator) {
         this.validator = validator;
     }
 
     Grade grade(long nowNs) {
-        Grade blamed = blame == Grade.SILENT || nowNs - blamedNs < GRUDGE_NS ? blame : Grade.GOOD;
+        if (isSilent(nowNs)) {
+            return Grade.SILENT;
+        }
+        Grade blamed = nowNs - blamedNs < GRUDGE_NS ? blame : Grade.GOOD;
         Grade plain = entriesInFlight >= FULL_ENTRIES
                 ? Grade.FULL
                 : switch (state) {
@@ -72,9 +80,8 @@ final class Route {
         return pinging;
     }
 
-    /** Whether it is open, and has not left a ping unanswered for so long. */
-    boolean isHopeful(long pingNs, long nowNs) {
-        return isOpen() && (!pinging || nowNs - pingedNs < pingNs);
+    boolean isSilent(long nowNs) {
+        return owing && nowNs - dueNs >= 0;
     }
 
     int entriesInFlight() {
@@ -108,13 +115,14 @@ final class Route {
     /** TCP and TLS take a round trip each. */
     void opened(long nowNs) {
         state = State.OPEN;
-        roundTripNs = Math.min(roundTripNs, (nowNs - heardNs) / 2);
+        answeredIn((nowNs - heardNs) / 2);
         heard(nowNs);
     }
 
     void ended(Grade why, long nowNs) {
         state = State.CLOSED;
         pinging = false;
+        owing = false;
         blame = why;
         blamedNs = nowNs;
     }
@@ -127,16 +135,26 @@ final class Route {
     /** Returns how long the ping took. */
     long ponged(long nowNs) {
         pinging = false;
-        roundTripNs = Math.min(roundTripNs, nowNs - pingedNs);
+        answeredIn(nowNs - pingedNs);
         heard(nowNs);
         return nowNs - pingedNs;
     }
 
+    /** Returns whether it never was so quick. */
+    boolean answeredIn(long waitNs) {
+        roundTripNs = Math.min(roundTripNs, waitNs);
+        return roundTripNs == waitNs;
+    }
+
     void heard(long nowNs) {
         heardNs = nowNs;
-        if (blame == Grade.SILENT) {
-            blame = Grade.SLOW;
-        }
+        owing = false;
+    }
+
+    /** It is silent from then on, unless it is heard. */
+    void expectBy(long atNs) {
+        dueNs = owing && dueNs - atNs < 0 ? dueNs : atNs;
+        owing = true;
     }
 
     void used(int moreEntries, long nowNs) {
@@ -146,7 +164,7 @@ final class Route {
 
     /** A lighter blame does not lift a heavier one. */
     void blame(Grade grade, long nowNs) {
-        if (grade.compareTo(blame) >= 0 || (blame != Grade.SILENT && nowNs - blamedNs >= GRUDGE_NS)) {
+        if (grade.compareTo(blame) >= 0 || nowNs - blamedNs >= GRUDGE_NS) {
             blame = grade;
             blamedNs = nowNs;
         }

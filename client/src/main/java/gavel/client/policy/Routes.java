@@ -18,20 +18,20 @@ public final class Routes {
     /** Loads that differ by fewer entries count as equal, so a small sender stays with a validator that it just heard. */
     private static final int LOAD_STEP = 64;
 
+    /** The time to send and check one entry that is ahead on the same connection. */
+    private static final long ENTRY_NS = TimeUnit.MICROSECONDS.toNanos(250);
+
     /**
      * After this much silence on every connection, a NAT may have forgotten them. The wait is divided by the seconds
      * for which the client had been idle, since a NAT forgets only idle connections.
      */
-    private static final long NAT_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** With a third of the validators gone, one of so many is alive 99 times in 100. */
-    private static final int SCOUTS = 3;
+    private static final long NAT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Cluster cluster;
     private final Transport transport;
     private final List<Route> routes;
-    private final Patience notice = new Patience(1.75);
-    private final Patience receipt = new Patience(6.5);
+    private final Patience notice = new Patience(1.25);
+    private final Patience receipt = new Patience(5.75);
     private long roundTripNs = FIRST_ROUND_TRIP_NS;
     private long servedNs;
 
@@ -52,6 +52,7 @@ public final class Routes {
         route.used(0, transport.monotonicNs());
         if (!route.isLinked()) {
             route.dialled(transport.monotonicNs());
+            route.expectBy(transport.monotonicNs() + handshakeNs() + noticeNs());
             transport.dial(validator);
         }
     }
@@ -64,17 +65,15 @@ public final class Routes {
         ping(to(validator));
     }
 
-    /** If even the first to answer is late, everyone is overloaded, and a copy would only add to that. */
+    /** If even the first to answer a search is late, everyone is overloaded, and later notices get as long. */
     public void onPong(int validator) {
         long nowNs = transport.monotonicNs();
         long waitNs = to(validator).ponged(nowNs);
         measureRoundTrip();
-        if (waitNs <= notice.calmNs(roundTripNs)) {
-            wake();
-        } else if (!listeners.isEmpty()) {
+        if (!listeners.isEmpty()) {
             notice.took(waitNs, nowNs);
-            listeners.clear();
         }
+        wake();
     }
 
     /** The dialling failed or the connection ended, other than by {@link Transport#hangUp}. */
@@ -113,6 +112,14 @@ public final class Routes {
         return receipt;
     }
 
+    long noticeNs() {
+        return notice.ns(roundTripNs, transport.monotonicNs());
+    }
+
+    long receiptNs() {
+        return receipt.ns(roundTripNs, transport.monotonicNs());
+    }
+
     /** The median over the validators, which no few of them can move. */
     long roundTripNs() {
         return roundTripNs;
@@ -141,72 +148,88 @@ public final class Routes {
         return cluster.size() - cluster.quorum();
     }
 
-    /** Whether more are silent than may be gone, so that the trouble is everyone's or this machine's. */
-    boolean isAllQuiet() {
+    /** Whether so many have failed that the trouble is everyone's or this machine's. */
+    boolean haveMostFailed() {
         long nowNs = transport.monotonicNs();
-        return count(route -> route.isLinked() && route.grade(nowNs) == Grade.SILENT) > expendable();
+        return count(route -> route.grade(nowNs) == Grade.FAILED) > cluster.quorum();
     }
 
-    int count(Predicate<Route> wanted) {
-        int count = 0;
-        for (Route route : routes) {
-            count += wanted.test(route) ? 1 : 0;
+    /** Not if every connection is silent, or more than may be gone. A handshake would add to everyone's trouble. */
+    boolean mayDialFreely() {
+        long nowNs = transport.monotonicNs();
+        int silent = count(route -> route.isSilent(nowNs));
+        return silent == 0 || (silent <= expendable() && silent < count(Route::isLinked));
+    }
+
+    /** Notes a request, and returns how much longer than usual its answer may take. */
+    long carry(Route route, int entries) {
+        long nowNs = transport.monotonicNs();
+        use(route.validator);
+        route.used(entries, nowNs);
+        long extraNs = route.entriesInFlight() * ENTRY_NS + (route.isOpen() ? 0 : handshakeNs());
+        route.expectBy(nowNs + extraNs + noticeNs());
+        return extraNs;
+    }
+
+    /** The round trip may have been measured only during a burst, so a quicker notice corrects it. */
+    void noticed(Route route, long waitNs) {
+        route.heard(transport.monotonicNs());
+        if (route.answeredIn(waitNs)) {
+            measureRoundTrip();
         }
-        return count;
+        wake();
     }
 
-    void served() {
+    /**
+     * After a slow receipt the next bid goes elsewhere. So clients leave slow validators, and none can stretch their
+     * patience by steps. A copy's receipt may have been under way already, so it shows a slow cluster but never a quick one.
+     *
+     * @param waitNs 0 if the wait says nothing about the cluster
+     */
+    void served(Route route, long waitNs, boolean firstTry) {
         servedNs = transport.monotonicNs();
+        boolean late = waitNs > receipt.calmNs(roundTripNs);
+        route.pardon();
+        if (late) {
+            route.blame(Grade.SLOW, servedNs);
+        }
+        if (late || (firstTry && waitNs > 0)) {
+            receipt.took(waitNs, servedNs);
+        }
     }
 
-    /** Runs {@code action} once, when next a ping is answered or a connection opens. */
+    /** Runs {@code action} once, when next a notice or a pong comes or a connection opens. */
     void whenHeard(Runnable action) {
         listeners.add(action);
     }
 
     /**
-     * Looks for a live validator outside {@code except}. All of a client's bids share the pings and the handshakes. It
-     * dials any spares that are missing, and further ones if a NAT may have forgotten them, or if some
-     * validators answer but none that it can still ask.
+     * Looks for a live validator outside {@code except}. All of a client's bids share the pings, and one handshake at a
+     * time. It dials only once no connection is left to hope for, and only if the silence is not everyone's overload.
      */
-    void seekLife(ValidatorSet except, long sinceNs, boolean urgent) {
+    void seekLife(ValidatorSet except, long sinceNs) {
+        long nowNs = transport.monotonicNs();
         for (Route route : routes) {
-            if (route.isOpen() && !route.isPinging() && !except.has(route.validator) && !route.isHeardSince(sinceNs)) {
+            if (route.isOpen() && !route.isPinging() && !except.has(route.validator)) {
                 ping(route);
             }
         }
-        long nowNs = transport.monotonicNs();
-        long pingNs = notice.calmNs(roundTripNs);
-        boolean spent = count(route -> route.isHeardSince(sinceNs)) > 0
-                && !notice.wasLate(roundTripNs, nowNs)
-                && count(route -> !except.has(route.validator) && route.isHopeful(pingNs, nowNs)) == 0;
-        int lacking = Math.clamp(Upkeep.nearAClose(expendable()) - count(Route::isOpen), 0, urgent ? SCOUTS : 1);
-        dial(spent ? SCOUTS : Math.max(lacking, suspectsNat(sinceNs) ? 1 : 0), except, sinceNs);
-    }
-
-    /** Whether the silence since then may be that of connections which a NAT has forgotten. */
-    boolean suspectsNat(long sinceNs) {
-        long nowNs = transport.monotonicNs();
+        if (count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) > 0) {
+            return;
+        }
         long idleSeconds = Math.max(1, TimeUnit.NANOSECONDS.toSeconds(sinceNs - servedNs));
-        return nowNs - sinceNs >= NAT_NS / idleSeconds
-                && !notice.wasLate(roundTripNs, nowNs)
-                && count(route -> route.isHeardSince(sinceNs)) == 0;
-    }
-
-    /** Sees that so many handshakes are under way. If it has a connection to everyone, it replaces one. */
-    void dial(int wanted, ValidatorSet except, long sinceNs) {
-        long nowNs = transport.monotonicNs();
-        long hopefulNs = Math.max(4 * roundTripNs, nowNs - sinceNs);
-        wanted -= count(route -> route.isLinked() && !route.isOpen() && nowNs - route.heardNs() < hopefulNs);
-        for (; wanted > 0; wanted--) {
-            best(except, route -> !route.isLinked())
-                    .or(() -> replaced(except, sinceNs))
-                    .ifPresent(route -> use(route.validator));
+        boolean suspectsNat = nowNs - sinceNs >= Math.max(NAT_NS / idleSeconds, noticeNs());
+        if (count(route -> route.isHeardSince(sinceNs)) > 0 || count(Route::isOpen) == 0 || suspectsNat) {
+            if (count(route -> route.isSilent(nowNs)) > expendable()) {
+                best(except, Route::isOpen).ifPresent(route -> hangUp(route, Grade.GOOD));
+            }
+            best(except, route -> !route.isLinked()).ifPresent(route -> use(route.validator));
         }
     }
 
     void ping(Route route) {
         route.pinged(transport.monotonicNs());
+        route.expectBy(transport.monotonicNs() + noticeNs());
         transport.ping(route.validator);
     }
 
@@ -215,11 +238,16 @@ public final class Routes {
         transport.hangUp(route.validator);
     }
 
-    private Optional<Route> replaced(ValidatorSet except, long sinceNs) {
-        Optional<Route> quiet = best(except, route -> route.isOpen() && !route.isHeardSince(sinceNs))
-                .filter(_ -> suspectsNat(sinceNs));
-        quiet.ifPresent(route -> hangUp(route, Grade.GOOD));
-        return quiet;
+    private long handshakeNs() {
+        return 3 * roundTripNs;
+    }
+
+    private int count(Predicate<Route> wanted) {
+        int count = 0;
+        for (Route route : routes) {
+            count += wanted.test(route) ? 1 : 0;
+        }
+        return count;
     }
 
     private void wake() {

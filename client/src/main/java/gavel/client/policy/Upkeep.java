@@ -107,7 +107,7 @@ public final class Upkeep {
                 routes.hangUp(route, Grade.FAILED);
             } else if (unused && surplus-- > 0) {
                 routes.hangUp(route, Grade.GOOD);
-            } else if (route.isOpen() && !route.isPinging() && ((near && idle) || route.grade(nowNs) == Grade.SILENT)) {
+            } else if (route.isOpen() && !route.isPinging() && ((near && idle) || route.isSilent(nowNs))) {
                 routes.ping(route);
             }
         }

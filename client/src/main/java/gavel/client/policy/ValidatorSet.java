@@ -15,4 +15,8 @@ record ValidatorSet(int bits) {
     ValidatorSet with(int validator) {
         return new ValidatorSet(bits | 1 << validator);
     }
+
+    ValidatorSet without(int validator) {
+        return new ValidatorSet(bits & ~(1 << validator));
+    }
 }

@@ -128,8 +128,11 @@ public final class LoadHost implements AutoCloseable {
             if (clock.nowMs() < day.opensMs() - COLLECT_BEFORE_OPENING_MS) {
                 clock.sleepUntilMs(day.opensMs() - COLLECT_BEFORE_OPENING_MS);
                 // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
-                System.gc();
-                stopHeapGrowth();
+                // It can outlast the opening, so the first bids do not wait for it.
+                Thread.ofPlatform().name("collect").daemon().start(() -> {
+                    System.gc();
+                    stopHeapGrowth();
+                });
             }
             greedy.ifPresent(accounts -> accounts.start(listing, clock));
             replay.run(day.endsMs());

@@ -26,13 +26,12 @@ class ClientPolicyTest {
         assertThat(rush.forEachBid(HANDSHAKE, -2_500, END_MS)).isLessThan(0.1);
     }
 
-    /** A notice buys a liar the longer wait for a receipt, which a slow cluster needs. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void sixThatSitOnBidsHoldNoneForLong(boolean withNotice) {
         Rush rush = run(-2_000, it -> it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, withNotice)));
 
-        assertThat(rush.waitMs(0.999, -2_000, END_MS)).isBetween(200L, withNotice ? 500L : 400L);
+        assertThat(rush.waitMs(0.999, -2_000, END_MS)).isBetween(200L, 400L);
     }
 
     @Test
@@ -72,7 +71,7 @@ class ClientPolicyTest {
                 it -> it.at(-6_000, () -> it.network.change(new Weather(0, 0, 0, 40 * MS, 10 * MS, MS, 2_000))));
 
         assertThat(rush.waitMs(0.5, -2_000, -1_000)).isGreaterThan(200);
-        assertThat(rush.forEachBid(REQUEST, -6_000, -5_000)).isGreaterThan(1.5);
+        assertThat(rush.forEachBid(REQUEST, -6_000, -5_000)).isGreaterThan(2);
         assertThat(rush.forEachBid(REQUEST, -2_000, -1_000)).isLessThan(1.3);
     }
 

@@ -1,0 +1,132 @@
+package gavel.client.policy;
+
+import gavel.client.Fate;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The entries of one {@link Delivery}. It takes what validators say of them, and gives each its fate. */
+final class Parcels {
+    /** What one validator's answers showed. */
+    static final class Findings {
+        /** It gave some parcel its first receipt. */
+        boolean served;
+
+        /** It lied, or said that it cannot serve. */
+        boolean failed;
+
+        /** It may have put an entry in a batch, and has no receipt for it. */
+        boolean pending;
+
+        /** Negative unless it is busy. */
+        int retryAfterMs = -1;
+
+        /** Those in which it claims a flaw that the client can check. */
+        final List<Parcel> suspects = new ArrayList<>(0);
+    }
+
+    private final Routes routes;
+    private final Errands errands;
+    private List<Parcel> open;
+
+    /** Whether some validator may have put the entries in a batch without saying so. */
+    private boolean maybeTaken;
+
+    Parcels(Routes routes, Errands errands, List<Parcel> parcels) {
+        this.routes = routes;
+        this.errands = errands;
+        this.open = parcels;
+    }
+
+    /** Those that needed more tries at the last {@link #settle}. */
+    List<Parcel> open() {
+        return open;
+    }
+
+    void mayHaveBeenTaken() {
+        maybeTaken = true;
+    }
+
+    /**
+     * @param answers for {@code asked}, with their certificates verified
+     * @param listingMayLag whether it is too early to take an unknown auction for a refusal
+     */
+    Findings hear(int validator, List<Parcel> asked, Answers answers, boolean listingMayLag) {
+        Findings found = new Findings();
+        for (int i = 0; i < asked.size(); i++) {
+            Parcel parcel = asked.get(i);
+            switch (answers.answers().get(i)) {
+                case Answers.Acknowledged answer -> {
+                    Receipt receipt = answers.receipt(answer);
+                    boolean sound = receipt.names(errands.auction(), errands.shard(), parcel.leaf());
+                    found.served |= sound && parcel.fate().complete(new Fate.Acknowledged(receipt));
+                    found.failed |= !sound;
+                }
+                case Answers.Pending _ -> found.pending = true;
+                case Answers.Refused(Reason reason, int hintMs)
+                when reason == Reason.BUSY -> found.retryAfterMs = Math.max(0, hintMs);
+                case Answers.Refused(Reason reason, int _)
+                when reason.isAboutValidator() -> {
+                    found.pending |= reason == Reason.NO_QUORUM;
+                    found.failed = true;
+                }
+                case Answers.Refused(Reason reason, int _) when reason == Reason.UNKNOWN_AUCTION && listingMayLag -> {}
+                case Answers.Refused(Reason reason, int _) -> {
+                    parcel.refusedBy(validator, reason);
+                    if (reason == Reason.BAD_SIGNATURE || reason == Reason.BAD_PROOF) {
+                        found.suspects.add(parcel);
+                    }
+                }
+            }
+        }
+        maybeTaken |= found.pending;
+        return found;
+    }
+
+    /** Refuses those that are flawed, and then says whether any was sound. */
+    void examine(List<Parcel> suspects, Consumer<Boolean> then) {
+        errands.examine(new Entries(Parcel.bytes(suspects)), flaws -> {
+            for (int i = 0; i < suspects.size(); i++) {
+                Parcel parcel = suspects.get(i);
+                flaws.get(i).ifPresent(flaw -> parcel.fate().complete(new Fate.Refused(flaw)));
+            }
+            then.accept(flaws.contains(Optional.empty()));
+        });
+    }
+
+    /**
+     * Settles each entry that needs no more tries, here or through {@link LateReceipts}, and says whether that was all.
+     *
+     * @param flying whether a request is still out, whose receipt may come until {@code giveUpNs}
+     */
+    boolean settle(boolean flying, long giveUpNs) {
+        Transport transport = routes.transport();
+        long nowNs = transport.monotonicNs();
+        boolean outOfTime = nowNs - giveUpNs >= 0 || transport.isClosed();
+        List<Parcel> left = new ArrayList<>(0);
+        List<Parcel> doubtful = new ArrayList<>(0);
+        for (Parcel parcel : open) {
+            if (parcel.fate().isDone()) {
+                continue;
+            }
+            Optional<Reason> refusal = parcel.believedReason(routes.cluster(), errands.closeNs() <= transport.wallNs());
+            if (refusal.equals(Optional.of(Reason.CLOSED)) && (maybeTaken || flying)) {
+                doubtful.add(parcel);
+            } else if (refusal.isPresent() || outOfTime) {
+                parcel.fate().complete(refusal.<Fate>map(Fate.Refused::new).orElseGet(Fate.Unknown::new));
+            } else {
+                left.add(parcel);
+            }
+        }
+        open = left;
+        if (!doubtful.isEmpty()) {
+            new LateReceipts(routes, errands, doubtful).ask(flying ? giveUpNs : nowNs);
+        }
+        return left.isEmpty();
+    }
+}
