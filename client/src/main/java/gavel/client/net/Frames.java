@@ -18,7 +18,7 @@ public final class Frames {
     /** A validator closes a connection that has more requests under way. */
     public static final int MOST_UNANSWERED = 10_000;
 
-    /** The status that comes ahead of the reply to entries, as soon as the validator has them. */
+    /** The status that comes ahead of the reply to entries, as soon as the validator has them, and again if the cluster is slow. */
     public static final int NOTICE = 102;
 
     /** A request for this path is answered at once, with nothing. */

@@ -140,8 +140,6 @@ public final class Link {
         if (request == null) {
             end(new ProtocolException("it answered what was not asked"));
         } else if (notice) {
-            // A second notice must not make a validator look alive again.
-            unanswered.put(head.id(), new Request(request.call(), () -> {}, request.onReply(), request.onFailure()));
             request.onNotice().run();
         } else {
             unanswered.remove(head.id());

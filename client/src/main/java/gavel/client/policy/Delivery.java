@@ -17,15 +17,16 @@ import java.util.function.Predicate;
  *   <li>After a failure or a refusal it goes elsewhere at once.
  *   <li>When a notice is late, it sends one copy to the first validator that shows itself alive. If all are overloaded,
  *       none does, and no copy adds to their load.
- *   <li>When a receipt is late, it sends two copies.
+ *   <li>When a receipt is late, it sends two copies, and after as long again two more. A second notice says that the
+ *       wait is the whole cluster's, and then all four wait for the later time.
  * </ul>
  */
 public final class Delivery {
     /** A request is answered whole, and a validator lets so many entries of one account wait, so they go by themselves. */
     public static final int BURST = 16;
 
-    /** Two such waves reach five validators, which are all liars three times in 10,000. */
-    private static final int COPIES = 2;
+    /** With the first request that makes five, which are all to liars three times in 10,000. */
+    private static final int COPIES = 4;
 
     /** A receipt can follow the close, and this machine's clock may be a little fast. No wait grows past this either. */
     private static final long GRACE_NS = MILLISECONDS.toNanos(3_000);
@@ -56,6 +57,7 @@ public final class Delivery {
     private int waves;
     private long receiptDueNs;
     private long servedNs;
+    private boolean examined;
 
     /** Whether a notice has come since the latest wave. */
     private boolean noticed;
@@ -85,6 +87,11 @@ public final class Delivery {
         @Override
         public void onNotice() {
             long nowNs = transport.monotonicNs();
+            if (hasNotice) {
+                long trustedNs = startNs + routes.trustNs();
+                receiptDueNs = trustedNs - receiptDueNs > 0 ? trustedNs : receiptDueNs;
+                return;
+            }
             if (typical && !parcels.open().isEmpty() && flying.stream().noneMatch(other -> other.hasNotice)) {
                 routes.notice().took(nowNs - sentNs, nowNs);
             }
@@ -132,7 +139,7 @@ public final class Delivery {
 
         private void fail() {
             route.blame(Grade.FAILED, transport.monotonicNs());
-            moveOn(this, 0);
+            moveOn(this);
         }
     }
 
@@ -211,20 +218,21 @@ public final class Delivery {
         flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
         tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
         long holders = flying.stream().filter(attempt -> attempt.hasNotice).count();
+        int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
         if (holders > 0 && untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS, this::sendOne);
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
             whenLate(GRACE_NS, true);
-        } else if (!noticed || !send(burst ? 1 : COPIES, Route::isOpen)) {
+        } else if (!noticed || !send(copies, Route::isOpen)) {
             seek();
         }
     }
 
     private void seek() {
         if (!send(1, route -> route.isHeardSince(startNs))) {
-            whenLate(grown(noticed ? routes.receiptNs() : routes.noticeNs(), noticed ? 1 : 4), true);
+            whenLate(grown(noticed ? routes.receiptNs() : routes.pongNs(), noticed ? 1 : 4), true);
             routes.seekLife(asked(), startNs);
             if (!seeking) {
                 seeking = true;
@@ -244,7 +252,7 @@ public final class Delivery {
         long nowNs = transport.monotonicNs();
         Parcels.Findings found =
                 parcels.hear(route.validator, attempt.asked, answers, nowNs - startNs < LISTING_LAG_NS);
-        if (found.failed || found.pending || found.retryAfterMs >= 0) {
+        if (found.failed || found.pending) {
             route.blame(found.failed ? Grade.FAILED : Grade.SLOW, nowNs);
         } else if (found.served) {
             servedNs = attempt.repliedNs;
@@ -253,43 +261,50 @@ public final class Delivery {
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));
         } else if (found.suspects.isEmpty()) {
-            moveOn(attempt, 0);
+            moveOn(attempt);
         } else {
             parcels.examine(found.suspects, sound -> {
                 if (sound) {
                     attempt.fail();
                 } else {
-                    moveOn(attempt, 0);
+                    moveOn(attempt);
                 }
             });
         }
     }
 
     /**
-     * One busy validator sends a client elsewhere at once. If more are, running round them would only add load. They
-     * are also too busy for a sender of forgeries, so the client then makes sure that it is not one.
+     * Once all its connections have been busy, running round them would only add load, and each gets a second try before
+     * a handshake does. They are also too busy for a sender of forgeries, so the client makes sure that it is not one.
      */
     private void onBusy(Attempt attempt, long hintNs) {
-        ValidatorSet before = busy;
-        busy = busy.with(attempt.route.validator);
-        if (before.size() == 1 && busy.size() == 2) {
-            parcels.examine(parcels.open(), _ -> isOver());
+        int validator = attempt.route.validator;
+        attempt.route.blame(Grade.BUSY, transport.monotonicNs());
+        if (busy.has(validator)) {
+            tried = tried.with(validator);
+            if (!examined) {
+ examined = true;
+                parcels.examine(parcels.open(), _ -> isOver());
+            }
         }
-        moveOn(attempt, before.size() == 0 ? 0 : Math.max(1, hintNs));
-        // Each gets a second try before a handshake is spent on another.
-        if (before.size() > 0 && !before.has(attempt.route.validator)) {
-            tried = tried.without(attempt.route.validator);
-        }
+        busy = busy.with(validator);
+        flying.remove(attempt);
+        goOn(!routes.hasRoom(asked()), hintNs);
     }
 
-    private void moveOn(Attempt attempt, long pauseNs) {
+    private void moveOn(Attempt attempt) {
         flying.remove(attempt);
         tried = tried.with(attempt.route.validator);
+        goOn(tried.size() > 1 && routes.haveMostFailed(), 0);
+    }
+
+    /** Nothing is sent while a request of the latest wave is still out with the timer on it. */
+    private void goOn(boolean afterPause, long hintNs) {
         if (isOver() || flying.stream().anyMatch(other -> other.wave == waves)) {
             return;
         }
-        if (pauseNs > 0 || (tried.size() > 1 && routes.haveMostFailed())) {
-            pause(pauseNs);
+        if (afterPause) {
+            pause(hintNs);
         } else {
             sendOne();
         }

@@ -15,7 +15,10 @@ import java.util.function.Consumer;
 public interface Errands {
     /** What becomes of one request. Nothing is called before {@link #submit} has returned. */
     interface Listener {
-        /** The validator says that it has taken the entries, which shows that it is alive. */
+        /**
+         * The validator says that it has taken the entries, which shows that it is alive. If it says so again, they
+         * are in a batch that has left, and the wait is the whole cluster's.
+         */
         void onNotice();
 
         void onAnswers(Answers answers);

@@ -7,8 +7,9 @@ final class Route {
     /** The best come first. */
     enum Grade {
         GOOD,
-        /** It was late or busy. That may be everyone's trouble, which a handshake would add to. */
         SLOW,
+        /** Like slowness, that may be everyone's trouble, which a handshake would add to. */
+        BUSY,
         DIALLING,
         UNCONNECTED,
         /** It has its share of a burst. */

@@ -116,6 +116,16 @@ public final class Routes {
         return notice.ns(roundTripNs, transport.monotonicNs());
     }
 
+    /** A pong needs no work. */
+    long pongNs() {
+        return noticeNs() - roundTripNs / 2;
+    }
+
+    /** The longest that validators' own word can keep a bid from five of them. */
+    long trustNs() {
+        return 2 * receipt.calmNs(roundTripNs);
+    }
+
     long receiptNs() {
         return receipt.ns(roundTripNs, transport.monotonicNs());
     }
@@ -152,6 +162,12 @@ public final class Routes {
     boolean haveMostFailed() {
         long nowNs = transport.monotonicNs();
         return count(route -> route.grade(nowNs) == Grade.FAILED) > cluster.quorum();
+    }
+
+    /** Whether some connection outside {@code except} has not been busy, or worse, of late. */
+    boolean hasRoom(ValidatorSet except) {
+        long nowNs = transport.monotonicNs();
+        return count(route -> !except.has(route.validator) && route.grade(nowNs).compareTo(Grade.BUSY) < 0) > 0;
     }
 
     /** Not if every connection is silent, or more than may be gone. A handshake would add to everyone's trouble. */
@@ -229,7 +245,7 @@ public final class Routes {
 
     void ping(Route route) {
         route.pinged(transport.monotonicNs());
-        route.expectBy(transport.monotonicNs() + noticeNs());
+        route.expectBy(transport.monotonicNs() + pongNs());
         transport.ping(route.validator);
     }
 

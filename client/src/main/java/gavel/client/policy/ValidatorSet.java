@@ -16,7 +16,4 @@ record ValidatorSet(int bits) {
         return new ValidatorSet(bits | 1 << validator);
     }
 
-    ValidatorSet without(int validator) {
-        return new ValidatorSet(bits & ~(1 << validator));
-    }
 }

@@ -114,6 +114,7 @@ final class Receipts {
     void expect(Held batch, MerkleTree tree, Runnable onReceipt) {
         Wait wait = open(batch, self.host().monotonicNs());
         wait.own = new Own(tree, onReceipt);
+        wait.askAtNs = wait.sinceNs + 3 * usualNs();
         ownWaits.addLast(wait);
     }
 
@@ -275,10 +276,13 @@ final class Receipts {
             boolean lasts = miss.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {
                 close(wait);
-            } else if (nowNs - wait.askAtNs >= 0 && canBeAcked(wait.batch)) {
+            } else if (nowNs - wait.askAtNs >= 0 && isWorthAsking(wait, nowNs - patienceNs)) {
                 wait.askAtNs = nowNs + (usualNs() << Math.min(wait.asks++, 3));
                 wait.acksTaken.clear();
                 unacked.add(placeOf(wait.batch));
+            }
+            if (miss.isEmpty()) {
+                wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
             }
             miss.ifPresent(why -> {
                 List<Waiter> waiters = List.copyOf(wait.waiters);
@@ -316,9 +320,10 @@ final class Receipts {
                 : Optional.empty();
     }
 
-    private boolean canBeAcked(Held batch) {
-        return (endedNs.isEmpty() || replica.isCut())
-                && replica.lane(batch.lane()).isCertified(batch.id());
+    /** Every peer signs again what is asked for, so another's batch is not while this process's own lane is as slow. */
+    private boolean isWorthAsking(Wait wait, long overdueNs) {
+        return (endedNs.isEmpty() ? wait.own != null || overdueNs - wait.arrivedNs >= 0 : replica.isCut())
+                && replica.lane(wait.batch.lane()).isCertified(wait.batch.id());
     }
 
     long usualNs() {

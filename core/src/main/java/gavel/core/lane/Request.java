@@ -4,15 +4,20 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's question about several entries, which is answered when each of them has been. */
 public final class Request {
     private static final Answers.Answer PENDING = new Answers.Pending();
     private static final int RETRY_AFTER_MS = 100;
+
+    /** Most requests are answered by then, and a client 20 ms away has the notice before it would send copies. */
+    private static final long SECOND_NOTICE_NS = Duration.ofMillis(80).toNanos();
 
     /** One entry's place in a request. It is answered exactly once. */
     record Seat(Request request, int index) {
@@ -33,6 +38,8 @@ public final class Request {
     private final List<Answers.Answer> answers;
     private final Consumer<Answers> reply;
     private int unanswered;
+    private @Nullable Runnable secondNotice;
+    private long arrivedNs;
 
     Request(int count, Consumer<Answers> reply) {
         this.answers = new ArrayList<>(Collections.nCopies(count, PENDING));
@@ -43,6 +50,20 @@ public final class Request {
 
     public static Answers.Answer refusal(Reason reason) {
         return new Answers.Refused(reason, reason.isAboutValidator() ? RETRY_AFTER_MS : 0);
+    }
+
+    Request noticing(long nowNs, Sender sender) {
+        arrivedNs = nowNs;
+        secondNotice = sender.secondNotice();
+        return this;
+    }
+
+    /** Only a process can tell that the wait is the whole cluster's, which its clients' copies would make longer. */
+    void waitsForAcks(long nowNs) {
+        if (secondNotice != null && nowNs - arrivedNs >= SECOND_NOTICE_NS) {
+            secondNotice.run();
+            secondNotice = null;
+        }
     }
 
     Seat seat(int index) {

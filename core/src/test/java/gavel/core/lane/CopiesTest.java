@@ -33,6 +33,15 @@ class CopiesTest {
     }
 
     @Test
+    void aBidWhoseBatchIsOutGetsOneSecondNoticeOnceItIsSlow() {
+        Reply reply = bench.send(1, bid);
+        bench.run(70);
+        assertThat(reply.secondNotices).isZero();
+        bench.run(60);
+        assertThat(reply.secondNotices).isOne();
+    }
+
+    @Test
     void acksThatCameJustBeforeTheCopyCount() {
         bench.propose(one);
         bench.ack(one, 5, 2, 3, 4);

@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.lane.Sender;
 import gavel.node.net.FairQueue;
+import gavel.node.net.Incoming;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
@@ -80,7 +81,8 @@ final class BidRoutes {
     }
 
     private static Sender sender(Request request) {
-        return new Sender(request.caller().id(), !request.caller().isUnknown());
+        Incoming incoming = request.incoming();
+        return new Sender(request.caller().id(), !request.caller().isUnknown(), () -> incoming.execute(incoming::notice));
     }
 
     private static void answer(Request request, Entries entries, Answers answers) {

@@ -22,6 +22,8 @@ record Sitting(Supplier<Set<String>> lies) {
             return true;
         }
         if (told.contains(WITH_NOTICE)) {
+            // The second buys the longest wait.
+            request.notice();
             request.notice();
         }
         return false;

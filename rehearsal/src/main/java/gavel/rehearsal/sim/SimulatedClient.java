@@ -122,7 +122,7 @@ final class SimulatedClient implements Transport, Errands {
     private final Front front;
     private final Agenda agenda;
     private final Dice dice;
-    private final Sender sender;
+    private final long connectionId;
     private final Routes routes;
     private final Map<Integer, Connection> connections = new TreeMap<>();
 
@@ -134,7 +134,7 @@ final class SimulatedClient implements Transport, Errands {
         this.front = front;
         this.agenda = agenda;
         this.dice = dice;
-        this.sender = new Sender(dice.nextLong(Long.MAX_VALUE), true);
+        this.connectionId = dice.nextLong(Long.MAX_VALUE);
         this.routes = new Routes(cluster, this);
         new Upkeep(routes, STANDING).expect(closeNs());
     }
@@ -243,7 +243,7 @@ final class SimulatedClient implements Transport, Errands {
                 reply -> front.submit(
                         connection.door,
                         new Entries(entries),
-                        sender,
+                        new Sender(connectionId, true, notice),
                         notice,
                         answers -> reply.accept(() -> {
                             answered.set(true);
@@ -264,7 +264,7 @@ final class SimulatedClient implements Transport, Errands {
                                 auction(),
                                 slots,
                                 wait,
-                                sender,
+                                new Sender(connectionId, true),
                                 answers -> reply.accept(() -> then.accept(fates(entries, answers)))));
     }
 

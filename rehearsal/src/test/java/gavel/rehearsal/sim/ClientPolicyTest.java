@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client's policy against real validators. Every time here is simulated, and so the same on any machine. */
 class ClientPolicyTest {
     private static final long END_MS = -400;
+    private static final Weather SLOW = new Weather(0, 0, 0, 40 * MS, 10 * MS, MS, 2_000);
 
     @Test
     void sevenThatVanishCostOneOrTwoShortWaits() {
@@ -27,9 +28,9 @@ class ClientPolicyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void sixThatSitOnBidsHoldNoneForLong(boolean withNotice) {
-        Rush rush = run(-2_000, it -> it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, withNotice)));
+    @ValueSource(ints = {0, 1, 2})
+    void sixThatSitOnBidsHoldNoneForLong(int notices) {
+        Rush rush = run(-2_000, it -> it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, notices)));
 
         assertThat(rush.waitMs(0.999, -2_000, END_MS)).isBetween(200L, 400L);
     }
@@ -65,10 +66,26 @@ class ClientPolicyTest {
     }
 
     @Test
-    void copiesFadeWhileTheWholeClusterStaysSlow() {
-        Rush rush = run(
-                -6_000,
-                it -> it.at(-6_000, () -> it.network.change(new Weather(0, 0, 0, 40 * MS, 10 * MS, MS, 2_000))));
+    void sixThatHaveNoRoomCostOnlyRoundTrips() {
+        Rush rush = run(-1_400, it -> it.full.addAll(it.machines.subList(0, 6)));
+
+        assertThat(rush.waitMs(1, -1_400, END_MS)).isLessThan(200);
+    }
+
+    @Test
+    void aClusterThatSaysItIsSlowGetsFewCopies() {
+        Rush rush = run(-1_400, it -> it.at(-1_400, () -> it.network.change(SLOW)));
+
+        assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(200);
+        assertThat(rush.forEachBid(REQUEST, -1_400, END_MS)).isLessThan(1.3);
+    }
+
+    @Test
+    void copiesFadeWhileTheWholeClusterStaysSlowWithoutSayingSo() {
+        Rush rush = run(-6_000, it -> {
+            it.secondNotices = false;
+            it.at(-6_000, () -> it.network.change(SLOW));
+        });
 
         assertThat(rush.waitMs(0.5, -2_000, -1_000)).isGreaterThan(200);
         assertThat(rush.forEachBid(REQUEST, -6_000, -5_000)).isGreaterThan(2);

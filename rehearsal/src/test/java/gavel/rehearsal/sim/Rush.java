@@ -5,9 +5,11 @@ import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
+import gavel.core.lane.Request;
 import gavel.core.lane.Sender;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
@@ -29,6 +31,7 @@ import gavel.rehearsal.sim.world.Weather;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -60,8 +64,14 @@ final class Rush implements SimulatedClient.Front {
     final List<Machine> machines;
     final List<SimulatedClient> clients;
 
-    /** The validators that take entries and do nothing with them, and whether each sends a notice. */
-    final Map<Machine, Boolean> sitters = new HashMap<>();
+    /** The validators that take entries and do nothing with them, and how many notices each sends. */
+    final Map<Machine, Integer> sitters = new HashMap<>();
+
+    /** The validators that have no room. */
+    final Set<Machine> full = new HashSet<>();
+
+    /** Over HTTP there are none. */
+    boolean secondNotices = true;
 
     /** What a request costs a real validator's port. A handshake costs five times that, and a ping a quarter. */
     long requestNs;
@@ -208,11 +218,12 @@ final class Rush implements SimulatedClient.Front {
 
     @Override
     public void submit(Machine door, Entries entries, Sender sender, Runnable notice, Consumer<Answers> reply) {
-        if (sitters.getOrDefault(door, true)) {
-            notice.run();
-        }
-        if (!sitters.containsKey(door)) {
-            door.validator().orElseThrow().submit(sale.id(), entries, sender, reply);
+        IntStream.range(0, sitters.getOrDefault(door, 1)).forEach(_ -> notice.run());
+        if (full.contains(door)) {
+            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
+        } else if (!sitters.containsKey(door)) {
+            Sender seen = secondNotices ? sender : new Sender(sender.connection(), sender.known());
+            door.validator().orElseThrow().submit(sale.id(), entries, seen, reply);
         }
     }
 
