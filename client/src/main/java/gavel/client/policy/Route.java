@@ -26,8 +26,8 @@ final class Route {
         OPEN
     }
 
-    /** A validator sends each entry to all the others, so more than this would queue on its uplink. */
-    private static final int FULL_ENTRIES = 512;
+    /** A full batch. Any more wait a tick for each batch ahead, so only then is a handshake worth its time. */
+    private static final int FULL_ENTRIES = 1024;
 
     private static final long GRUDGE_NS = TimeUnit.SECONDS.toNanos(10);
 

@@ -19,7 +19,7 @@ public final class Routes {
     private static final int LOAD_STEP = 64;
 
     /** The time to send and check one entry that is ahead on the same connection. */
-    private static final long ENTRY_NS = TimeUnit.MICROSECONDS.toNanos(250);
+    private static final long ENTRY_NS = TimeUnit.MICROSECONDS.toNanos(125);
 
     /**
      * After this much silence on every connection, a NAT may have forgotten them. The wait is divided by the seconds
