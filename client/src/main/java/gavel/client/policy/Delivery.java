@@ -17,8 +17,8 @@ import java.util.function.Predicate;
  *   <li>After a failure or a refusal it goes elsewhere at once.
  *   <li>When a notice is late, it sends one copy to the first validator that shows itself alive. If all are overloaded,
  *       none does, and no copy adds to their load.
- *   <li>When a receipt is late, it sends two copies, and after as long again two more. A second notice says that the
- *       wait is the whole cluster's, and then all four wait for the later time.
+ *   <li>When a receipt is late, it sends two copies, and after as long again two more. Further notices say that the
+ *       wait is the whole cluster's, and while they come all four wait for the later time.
  * </ul>
  */
 public final class Delivery {
@@ -88,8 +88,8 @@ public final class Delivery {
         public void onNotice() {
             long nowNs = transport.monotonicNs();
             if (hasNotice) {
-                long trustedNs = startNs + routes.trustNs();
-                receiptDueNs = trustedNs - receiptDueNs > 0 ? trustedNs : receiptDueNs;
+                long trustedNs = Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs());
+                receiptDueNs = startNs + Math.max(trustedNs, receiptDueNs - startNs);
                 return;
             }
             if (typical && !parcels.open().isEmpty() && flying.stream().noneMatch(other -> other.hasNotice)) {

@@ -4,20 +4,19 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A client's question about several entries, which is answered when each of them has been. */
 public final class Request {
     private static final Answers.Answer PENDING = new Answers.Pending();
     private static final int RETRY_AFTER_MS = 100;
 
-    /** Most requests are answered by then, and a client 20 ms away has the notice before it would send copies. */
-    private static final long SECOND_NOTICE_NS = Duration.ofMillis(80).toNanos();
+    /** Most requests are answered by the first. A client 20 ms away has each before it would send copies. */
+    private static final int[] NOTICES_AT_MS = {80, 130, 180};
 
     /** One entry's place in a request. It is answered exactly once. */
     record Seat(Request request, int index) {
@@ -38,7 +37,8 @@ public final class Request {
     private final List<Answers.Answer> answers;
     private final Consumer<Answers> reply;
     private int unanswered;
-    private @Nullable Runnable secondNotice;
+    private Runnable notice = () -> {};
+    private int notices;
     private long arrivedNs;
 
     Request(int count, Consumer<Answers> reply) {
@@ -54,15 +54,15 @@ public final class Request {
 
     Request noticing(long nowNs, Sender sender) {
         arrivedNs = nowNs;
-        secondNotice = sender.secondNotice();
+        notice = sender.notice();
         return this;
     }
 
     /** Only a process can tell that the wait is the whole cluster's, which its clients' copies would make longer. */
     void waitsForAcks(long nowNs) {
-        if (secondNotice != null && nowNs - arrivedNs >= SECOND_NOTICE_NS) {
-            secondNotice.run();
-            secondNotice = null;
+        if (notices < NOTICES_AT_MS.length && TimeUnit.NANOSECONDS.toMillis(nowNs - arrivedNs) >= NOTICES_AT_MS[notices]) {
+            notices++;
+            notice.run();
         }
     }
 

@@ -212,7 +212,7 @@ final class Bench {
     /** A client sends these, and no time passes. */
     Reply send(long connection, Entries entries) {
         Reply reply = new Reply();
-        lanes.submit(entries, new Sender(connection, true, () -> reply.secondNotices++), reply.answers::add);
+        lanes.submit(entries, new Sender(connection, true, () -> reply.notices++), reply.answers::add);
         return reply;
     }
 

@@ -33,12 +33,12 @@ class CopiesTest {
     }
 
     @Test
-    void aBidWhoseBatchIsOutGetsOneSecondNoticeOnceItIsSlow() {
+    void aBidWhoseBatchIsOutGetsNoticesOnceItIsSlow() {
         Reply reply = bench.send(1, bid);
         bench.run(70);
-        assertThat(reply.secondNotices).isZero();
-        bench.run(60);
-        assertThat(reply.secondNotices).isOne();
+        assertThat(reply.notices).isZero();
+        bench.run(30);
+        assertThat(reply.notices).isOne();
     }
 
     @Test

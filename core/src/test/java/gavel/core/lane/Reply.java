@@ -15,7 +15,7 @@ import java.util.Locale;
 /** What a client has heard of one request. */
 final class Reply {
     final List<Answers> answers = new ArrayList<>();
-    int secondNotices;
+    int notices;
 
     /** For each entry {@code receipt}, {@code pending} or the reason for its refusal. It is empty until the reply. */
     List<String> words() {

@@ -22,9 +22,11 @@ record Sitting(Supplier<Set<String>> lies) {
             return true;
         }
         if (told.contains(WITH_NOTICE)) {
-            // The second buys the longest wait.
             request.notice();
-            request.notice();
+            // These buy the longest wait that a client allows.
+            for (long delayMs = 100; delayMs <= 200; delayMs += 50) {
+                var _ = request.after(delayMs, request::notice);
+            }
         }
         return false;
     }

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client's policy against real validators. Every time here is simulated, and so the same on any machine. */
 class ClientPolicyTest {
     private static final long END_MS = -400;
-    private static final Weather SLOW = new Weather(0, 0, 0, 40 * MS, 10 * MS, MS, 2_000);
 
     @Test
     void sevenThatVanishCostOneOrTwoShortWaits() {
@@ -28,7 +27,7 @@ class ClientPolicyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
+    @ValueSource(ints = {0, 1, 4})
     void sixThatSitOnBidsHoldNoneForLong(int notices) {
         Rush rush = run(-2_000, it -> it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, notices)));
 
@@ -74,22 +73,26 @@ class ClientPolicyTest {
 
     @Test
     void aClusterThatSaysItIsSlowGetsFewCopies() {
-        Rush rush = run(-1_400, it -> it.at(-1_400, () -> it.network.change(SLOW)));
+        Rush rush = run(-1_400, it -> it.at(-1_400, () -> it.network.change(slow(30))));
 
-        assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(200);
-        assertThat(rush.forEachBid(REQUEST, -1_400, END_MS)).isLessThan(1.3);
+        assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(170);
+        assertThat(rush.forEachBid(REQUEST, -1_400, END_MS)).isLessThan(1.2);
     }
 
     @Test
     void copiesFadeWhileTheWholeClusterStaysSlowWithoutSayingSo() {
         Rush rush = run(-6_000, it -> {
-            it.secondNotices = false;
-            it.at(-6_000, () -> it.network.change(SLOW));
+            it.furtherNotices = false;
+            it.at(-6_000, () -> it.network.change(slow(40)));
         });
 
         assertThat(rush.waitMs(0.5, -2_000, -1_000)).isGreaterThan(200);
         assertThat(rush.forEachBid(REQUEST, -6_000, -5_000)).isGreaterThan(2);
         assertThat(rush.forEachBid(REQUEST, -2_000, -1_000)).isLessThan(1.3);
+    }
+
+    private static Weather slow(long oneWayMs) {
+        return new Weather(0, 0, 0, oneWayMs * MS, 10 * MS, MS, 2_000);
     }
 
     private static Rush run(long fromMs, Consumer<Rush> faults) {

@@ -71,7 +71,7 @@ final class Rush implements SimulatedClient.Front {
     final Set<Machine> full = new HashSet<>();
 
     /** Over HTTP there are none. */
-    boolean secondNotices = true;
+    boolean furtherNotices = true;
 
     /** What a request costs a real validator's port. A handshake costs five times that, and a ping a quarter. */
     long requestNs;
@@ -218,11 +218,11 @@ final class Rush implements SimulatedClient.Front {
 
     @Override
     public void submit(Machine door, Entries entries, Sender sender, Runnable notice, Consumer<Answers> reply) {
-        IntStream.range(0, sitters.getOrDefault(door, 1)).forEach(_ -> notice.run());
+        IntStream.range(0, sitters.getOrDefault(door, 1)).forEach(i -> agenda.after(i * 70 * MS, notice));
         if (full.contains(door)) {
             reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
         } else if (!sitters.containsKey(door)) {
-            Sender seen = secondNotices ? sender : new Sender(sender.connection(), sender.known());
+            Sender seen = furtherNotices ? sender : new Sender(sender.connection(), sender.known());
             door.validator().orElseThrow().submit(sale.id(), entries, seen, reply);
         }
     }
