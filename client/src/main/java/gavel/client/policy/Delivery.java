@@ -28,7 +28,7 @@ public final class Delivery {
     /** With the first request that makes five, which are all to liars three times in 10,000. */
     private static final int COPIES = 4;
 
-    /** A receipt can follow the close, and this machine's clock may be a little fast. No wait grows past this either. */
+    /** A receipt can follow the close, and this machine's clock may be a little fast. */
     private static final long GRACE_NS = MILLISECONDS.toNanos(3_000);
 
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
@@ -37,8 +37,8 @@ public final class Delivery {
     /** A timer that fires this late shows that the thread is behind, so the answer may be waiting in its socket. */
     private static final long BEHIND_NS = MILLISECONDS.toNanos(10);
 
-    /** Far longer than a calm cluster takes. */
-    private static final long LONG_NS = MILLISECONDS.toNanos(500);
+    /** Far longer than a calm cluster takes. No wait grows past it, so bids are back soon after an outage. */
+    private static final long LONG_NS = MILLISECONDS.toNanos(1_000);
 
     private final Routes routes;
     private final Transport transport;
@@ -75,7 +75,7 @@ public final class Delivery {
         /** Whether its waits are the cluster's own, with no handshake or burst in them. */
         final boolean typical;
 
-        boolean hasNotice;
+        int notices;
         boolean replied;
         long repliedNs;
 
@@ -87,18 +87,18 @@ public final class Delivery {
         @Override
         public void onNotice() {
             long nowNs = transport.monotonicNs();
-            if (hasNotice) {
+            if (notices++ == 0) {
+                boolean first = flying.stream().allMatch(other -> other.equals(this) || other.notices == 0);
+                noticed = true;
+                seeking = false;
+                routes.noticed(
+                        route,
+                        nowNs - sentNs,
+                        typical && first && !parcels.open().isEmpty());
+            } else {
                 long trustedNs = Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs());
-                receiptDueNs = startNs + Math.max(trustedNs, receiptDueNs - startNs);
-                return;
+                receiptDueNs = startNs + Math.max(Math.max(trustedNs, routes.excusedNs()), receiptDueNs - startNs);
             }
-            if (typical && !parcels.open().isEmpty() && flying.stream().noneMatch(other -> other.hasNotice)) {
-                routes.notice().took(nowNs - sentNs, nowNs);
-            }
-            hasNotice = true;
-            noticed = true;
-            seeking = false;
-            routes.noticed(route, nowNs - sentNs);
         }
 
         @Override
@@ -116,9 +116,9 @@ public final class Delivery {
                         fail();
                     }
                 });
-            } else if (wave == 1 && typical && repliedNs - servedNs < routes.roundTripNs()) {
+            } else if (wave == 1 && repliedNs - servedNs < routes.roundTripNs()) {
                 // Its copies were no quicker, so the wait was the cluster's.
-                routes.receipt().took(repliedNs - sentNs, repliedNs);
+                measure();
             }
         }
 
@@ -129,6 +129,12 @@ public final class Delivery {
                 parcels.mayHaveBeenTaken();
             }
             fail();
+        }
+
+        private void measure() {
+            if (typical) {
+                routes.receiptTook(route, repliedNs - sentNs, wave > 1, notices > 1);
+            }
         }
 
         private void end() {
@@ -217,14 +223,14 @@ public final class Delivery {
     private void onLate(long nowNs) {
         flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
         tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
-        long holders = flying.stream().filter(attempt -> attempt.hasNotice).count();
+        long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
         if (holders > 0 && untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
-            schedule(LONG_NS, this::sendOne);
+            schedule(LONG_NS / 2, this::sendOne);
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
-            whenLate(GRACE_NS, true);
+            whenLate(LONG_NS, true);
         } else if (!noticed || !send(copies, Route::isOpen)) {
             seek();
         }
@@ -233,7 +239,7 @@ public final class Delivery {
     private void seek() {
         if (!send(1, route -> route.isHeardSince(startNs))) {
             whenLate(grown(noticed ? routes.receiptNs() : routes.pongNs(), noticed ? 1 : 4), true);
-            routes.seekLife(asked(), startNs);
+            routes.seekLife(asked());
             if (!seeking) {
                 seeking = true;
                 routes.whenHeard(this::onHeard);
@@ -256,7 +262,8 @@ public final class Delivery {
             route.blame(found.failed ? Grade.FAILED : Grade.SLOW, nowNs);
         } else if (found.served) {
             servedNs = attempt.repliedNs;
-            routes.served(route, attempt.typical ? attempt.repliedNs - attempt.sentNs : 0, attempt.wave == 1);
+            route.pardon();
+            attempt.measure();
         }
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));
@@ -283,7 +290,7 @@ public final class Delivery {
         if (busy.has(validator)) {
             tried = tried.with(validator);
             if (!examined) {
- examined = true;
+                examined = true;
                 parcels.examine(parcels.open(), _ -> isOver());
             }
         }
@@ -313,13 +320,13 @@ public final class Delivery {
     /** For when no validator is worth asking. Refusing the same entries again and again would keep them from their work. */
     private void pause(long hintNs) {
         seeking = false;
-        long waitNs = Math.max(2 * BEHIND_NS, grown(Math.min(hintNs, Math.min(LONG_NS, untilCloseNs() / 4)), 1));
+        long waitNs = Math.clamp(grown(Math.min(hintNs, untilCloseNs() / 4), 1), 2 * BEHIND_NS, LONG_NS);
         schedule(transport.random().nextLong(waitNs / 2, waitNs), this::sendOne);
     }
 
     /** A wait grows to such a part of the time so far, but not past half the time that is left until the close. */
     private long grown(long waitNs, int part) {
-        long grownNs = Math.min(GRACE_NS, transport.monotonicNs() - startNs) / part;
+        long grownNs = Math.min(LONG_NS, (transport.monotonicNs() - startNs) / part);
         long leftNs = untilCloseNs();
         return Math.max(waitNs, leftNs > 0 ? Math.min(grownNs, leftNs / 2) : grownNs);
     }

@@ -21,19 +21,18 @@ public final class Routes {
     /** The time to send and check one entry that is ahead on the same connection. */
     private static final long ENTRY_NS = TimeUnit.MICROSECONDS.toNanos(125);
 
-    /**
-     * After this much silence on every connection, a NAT may have forgotten them. The wait is divided by the seconds
-     * for which the client had been idle, since a NAT forgets only idle connections.
-     */
-    private static final long NAT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final double RECEIPT_ROUND_TRIPS = 5.75;
 
     private final Cluster cluster;
     private final Transport transport;
     private final List<Route> routes;
     private final Patience notice = new Patience(1.25);
-    private final Patience receipt = new Patience(5.75);
+    private final Patience receipt = new Patience(RECEIPT_ROUND_TRIPS);
+
+    /** Of the receipts that were slow and had further notices. Any other bid is late when those fail to come. */
+    private final Patience excused = new Patience(RECEIPT_ROUND_TRIPS);
+
     private long roundTripNs = FIRST_ROUND_TRIP_NS;
-    private long servedNs;
 
     /** Bounded by the requests in flight. */
     private List<Runnable> listeners = new ArrayList<>(0);
@@ -41,7 +40,6 @@ public final class Routes {
     public Routes(Cluster cluster, Transport transport) {
         this.cluster = cluster;
         this.transport = transport;
-        this.servedNs = transport.monotonicNs();
         this.routes =
                 IntStream.rangeClosed(1, cluster.size()).mapToObj(Route::new).toList();
     }
@@ -104,14 +102,6 @@ public final class Routes {
         return routes;
     }
 
-    Patience notice() {
-        return notice;
-    }
-
-    Patience receipt() {
-        return receipt;
-    }
-
     long noticeNs() {
         return notice.ns(roundTripNs, transport.monotonicNs());
     }
@@ -124,6 +114,10 @@ public final class Routes {
     /** The longest that validators' own word can keep a bid from five of them. */
     long trustNs() {
         return 2 * receipt.calmNs(roundTripNs);
+    }
+
+    long excusedNs() {
+        return excused.ns(roundTripNs, transport.monotonicNs());
     }
 
     long receiptNs() {
@@ -187,11 +181,18 @@ public final class Routes {
         return extraNs;
     }
 
-    /** The round trip may have been measured only during a burst, so a quicker notice corrects it. */
-    void noticed(Route route, long waitNs) {
+    /**
+     * The round trip may have been measured only during a burst, so a quicker notice corrects it.
+     *
+     * @param typical whether the wait says anything about the cluster
+     */
+    void noticed(Route route, long waitNs, boolean typical) {
         route.heard(transport.monotonicNs());
         if (route.answeredIn(waitNs)) {
             measureRoundTrip();
+        }
+        if (typical) {
+            notice.took(waitNs, transport.monotonicNs());
         }
         wake();
     }
@@ -199,18 +200,14 @@ public final class Routes {
     /**
      * After a slow receipt the next bid goes elsewhere. So clients leave slow validators, and none can stretch their
      * patience by steps. A copy's receipt may have been under way already, so it shows a slow cluster but never a quick one.
-     *
-     * @param waitNs 0 if the wait says nothing about the cluster
      */
-    void served(Route route, long waitNs, boolean firstTry) {
-        servedNs = transport.monotonicNs();
+    void receiptTook(Route route, long waitNs, boolean wasCopy, boolean wasExcused) {
         boolean late = waitNs > receipt.calmNs(roundTripNs);
-        route.pardon();
         if (late) {
-            route.blame(Grade.SLOW, servedNs);
+            route.blame(Grade.SLOW, transport.monotonicNs());
         }
-        if (late || (firstTry && waitNs > 0)) {
-            receipt.took(waitNs, servedNs);
+        if (late || !wasCopy) {
+            (wasExcused ? excused : receipt).took(waitNs, transport.monotonicNs());
         }
     }
 
@@ -221,21 +218,16 @@ public final class Routes {
 
     /**
      * Looks for a live validator outside {@code except}. All of a client's bids share the pings, and one handshake at a
-     * time. It dials only once no connection is left to hope for, and only if the silence is not everyone's overload.
+     * time. It dials only once no connection is left to hope for, as when a NAT has forgotten them.
      */
-    void seekLife(ValidatorSet except, long sinceNs) {
+    void seekLife(ValidatorSet except) {
         long nowNs = transport.monotonicNs();
         for (Route route : routes) {
             if (route.isOpen() && !route.isPinging() && !except.has(route.validator)) {
                 ping(route);
             }
         }
-        if (count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) > 0) {
-            return;
-        }
-        long idleSeconds = Math.max(1, TimeUnit.NANOSECONDS.toSeconds(sinceNs - servedNs));
-        boolean suspectsNat = nowNs - sinceNs >= Math.max(NAT_NS / idleSeconds, noticeNs());
-        if (count(route -> route.isHeardSince(sinceNs)) > 0 || count(Route::isOpen) == 0 || suspectsNat) {
+        if (count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
             if (count(route -> route.isSilent(nowNs)) > expendable()) {
                 best(except, Route::isOpen).ifPresent(route -> hangUp(route, Grade.GOOD));
             }

@@ -15,5 +15,4 @@ record ValidatorSet(int bits) {
     ValidatorSet with(int validator) {
         return new ValidatorSet(bits | 1 << validator);
     }
-
 }

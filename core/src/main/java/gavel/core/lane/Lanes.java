@@ -138,7 +138,11 @@ public final class Lanes {
                     proposer,
                     new Admission(self, auction, replica, proposer, receipts, lookups, allotment, open, ticker));
         }
-        owner.admission().submit(entries, sender, new Request(entries.count(), reply).noticing(self.host().monotonicNs(), sender));
+        owner.admission()
+                .submit(
+                        entries,
+                        sender,
+                        new Request(entries.count(), reply).noticing(self.host().monotonicNs(), sender));
     }
 
     /** Only a question after the close may wait for its slot. Until then anyone could fill the room. */

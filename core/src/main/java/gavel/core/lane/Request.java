@@ -60,7 +60,8 @@ public final class Request {
 
     /** Only a process can tell that the wait is the whole cluster's, which its clients' copies would make longer. */
     void waitsForAcks(long nowNs) {
-        if (notices < NOTICES_AT_MS.length && TimeUnit.NANOSECONDS.toMillis(nowNs - arrivedNs) >= NOTICES_AT_MS[notices]) {
+        if (notices < NOTICES_AT_MS.length
+                && TimeUnit.NANOSECONDS.toMillis(nowNs - arrivedNs) >= NOTICES_AT_MS[notices]) {
             notices++;
             notice.run();
         }

@@ -19,7 +19,9 @@ final class BidRoutes {
     /** Entries on their way to the core's thread, and as many slots. Past it, those who have sent most are refused. */
     private static final int MOST_QUEUED = 8_192;
 
-    private static final Duration ENTRIES_TURN = Duration.ofMillis(2);
+    /** There may be only one turn in a tick, and it must take in a tick's requests on a machine that is short of time. */
+    private static final Duration ENTRIES_TURN = Duration.ofMillis(6);
+
     private static final Duration LOOKUPS_TURN = Duration.ofMillis(1);
     private static final int RETRY_AFTER_MS = 100;
 
@@ -82,7 +84,8 @@ final class BidRoutes {
 
     private static Sender sender(Request request) {
         Incoming incoming = request.incoming();
-        return new Sender(request.caller().id(), !request.caller().isUnknown(), () -> incoming.execute(incoming::notice));
+        return new Sender(
+                request.caller().id(), !request.caller().isUnknown(), () -> incoming.execute(incoming::notice));
     }
 
     private static void answer(Request request, Entries entries, Answers answers) {

@@ -76,7 +76,9 @@ public final class HttpIncoming implements Incoming {
     /** The notice is the reply's head, so there is no second. */
     @Override
     public void notice() {
-        if (http.request().headers().contains(Urls.NOTICE_HEADER) && !http.response().headWritten() && begin(200)) {
+        if (http.request().headers().contains(Urls.NOTICE_HEADER)
+                && !http.response().headWritten()
+                && begin(200)) {
             http.response()
                     .setChunked(true)
                     .putHeader(HttpHeaders.CONTENT_TYPE, mediaType())

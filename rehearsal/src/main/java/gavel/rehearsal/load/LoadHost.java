@@ -28,8 +28,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,8 +44,12 @@ public final class LoadHost implements AutoCloseable {
     /** A second's worth, which keeps an event loop a third busy. Idler loops cost more, as they wake for each bid. */
     private static final int REQUESTS_PER_LOOP = 3_000;
 
-    private static final long HEADROOM_BYTES = 2L << 30;
+    private static final long HEADROOM_BYTES = 3L << 30;
     private static final long COLLECT_BEFORE_OPENING_MS = 1_500;
+
+    /** The headroom then lasts through the peak, in which a collection slows all of this machine's traders at once. */
+    private static final long COLLECT_BEFORE_CLOSE_MS = 18_000;
+
     /** Reading the revealed set is heavy, so it waits until other load hosts have had time to see the results. */
     private static final long COURTESY_MS = 3_000;
 
@@ -125,14 +131,10 @@ public final class LoadHost implements AutoCloseable {
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
         try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
-            if (clock.nowMs() < day.opensMs() - COLLECT_BEFORE_OPENING_MS) {
-                clock.sleepUntilMs(day.opensMs() - COLLECT_BEFORE_OPENING_MS);
-                // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
-                // It can outlast the opening, so the first bids do not wait for it.
-                Thread.ofPlatform().name("collect").daemon().start(() -> {
-                    System.gc();
-                    stopHeapGrowth();
-                });
+            // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
+            collectAt(clock, day.opensMs() - COLLECT_BEFORE_OPENING_MS);
+            if (count > 1) {
+                collectAt(clock, -COLLECT_BEFORE_CLOSE_MS);
             }
             greedy.ifPresent(accounts -> accounts.start(listing, clock));
             replay.run(day.endsMs());
@@ -156,6 +158,17 @@ public final class LoadHost implements AutoCloseable {
     public void close() {
         greedy.ifPresent(GreedyAccounts::close);
         network.close();
+    }
+
+    /** No bid waits for it. */
+    private static void collectAt(DayClock clock, long atMs) {
+        if (clock.nowMs() < atMs) {
+            CompletableFuture.delayedExecutor(atMs - clock.nowMs(), TimeUnit.MILLISECONDS)
+                    .execute(() -> {
+                        System.gc();
+                        stopHeapGrowth();
+                    });
+        }
     }
 
     /**
