@@ -56,10 +56,10 @@ final class HttpErrands implements Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
         Link link = links.to(validator);
         link.submit(
-                Call.post(url, entries),
+                Call.post(withinNs == 0 ? url : url + "?withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries),
                 listener::onNotice,
                 reply -> read(reply, listener),
                 _ -> listener.onFailure(link.isOpen()));

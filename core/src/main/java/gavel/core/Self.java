@@ -26,6 +26,7 @@ public final class Self {
     private final CloseTimes closeTimes;
     private Boots boots;
     private boolean active;
+    private volatile long unackedNs;
 
     public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
         this.cluster = cluster;
@@ -38,6 +39,15 @@ public final class Self {
         this.liveness = new Liveness(cluster, peer.validator(), host);
         this.closeTimes = new CloseTimes(host);
         this.boots = Boots.none(cluster.size());
+    }
+
+    /** How long the oldest batch of its own lane had waited for its receipts at the last look. For any thread. */
+    public long unackedNs() {
+        return unackedNs;
+    }
+
+    public void unackedFor(long ns) {
+        unackedNs = ns;
     }
 
     public Cluster cluster() {

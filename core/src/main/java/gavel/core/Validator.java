@@ -169,6 +169,11 @@ public final class Validator {
         }
     }
 
+    /** About how long a batch now takes to get its receipts. For any thread. */
+    public long receiptsTakeNs() {
+        return self.unackedNs();
+    }
+
     /** Takes a client's entries, and replies once each has a receipt or will not get one here soon. */
     public void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {
         withRun(auction, entries.count(), reply, run -> run.lanes().submit(entries, sender, reply));

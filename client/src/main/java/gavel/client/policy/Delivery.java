@@ -14,11 +14,12 @@ import java.util.function.Predicate;
  * that it has asked.
  *
  * <ul>
- *   <li>After a failure or a refusal it goes elsewhere at once.
+ *   <li>After a failure or a refusal it goes elsewhere at once. The first validator is asked to refuse if it is behind.
  *   <li>When a notice is late, it sends one copy to the first validator that shows itself alive. If all are overloaded,
  *       none does, and no copy adds to their load.
  *   <li>When a receipt is late, it sends two copies, and after as long again two more. Further notices say that the
- *       wait is the whole cluster's, and while they come all four wait for the later time.
+ *       wait is the whole cluster's, and while they come all four wait for the later time. That word may be a lie, so they
+ *       go even then, but only a validator that is quick takes one.
  * </ul>
  */
 public final class Delivery {
@@ -75,11 +76,15 @@ public final class Delivery {
         /** Whether its waits are the cluster's own, with no handshake or burst in them. */
         final boolean typical;
 
+        /** Whether the validator is to take the entries only if it is quick. */
+        final boolean choosy;
+
         int notices;
         boolean replied;
         long repliedNs;
 
-        Attempt(Route route) {
+        Attempt(Route route, boolean choosy) {
+ this.choosy = choosy;
             this.route = route;
             this.typical = route.isOpen() && !burst;
         }
@@ -167,7 +172,8 @@ public final class Delivery {
 
     private void sendOne() {
         boolean mayDial = routes.mayDialFreely();
-        if (isOver() || send(1, route -> mayDial || route.isLinked())) {
+        long withinNs = waves == 0 && !burst ? routes.worthLeavingNs() : 0;
+        if (isOver() || send(1, withinNs, route -> mayDial || route.isLinked())) {
             return;
         }
         if (asked().size() < routes.cluster().size()) {
@@ -179,17 +185,17 @@ public final class Delivery {
     }
 
     /** Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one. */
-    private boolean send(int copies, Predicate<Route> wanted) {
+    private boolean send(int copies, long withinNs, Predicate<Route> wanted) {
         long nowNs = transport.monotonicNs();
         long extraNs = Long.MAX_VALUE;
         for (int sent = 0; sent < copies; sent++) {
             Optional<Route> next = routes.best(asked(), wanted.and(route -> !route.isSilent(nowNs)));
             if (next.isPresent()) {
                 waves += sent == 0 ? 1 : 0;
-                Attempt attempt = new Attempt(next.get());
+                Attempt attempt = new Attempt(next.get(), withinNs > 0);
                 flying.add(attempt);
                 extraNs = Math.min(extraNs, routes.carry(attempt.route, attempt.asked.size()));
-                errands.submit(attempt.route.validator, Parcel.bytes(attempt.asked), attempt);
+                errands.submit(attempt.route.validator, Parcel.bytes(attempt.asked), withinNs, attempt);
             } else if (sent == 0) {
                 return false;
             }
@@ -225,19 +231,20 @@ public final class Delivery {
         tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
         long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
+        boolean excused = flying.stream().anyMatch(attempt -> attempt.notices > 1) && nowNs - startNs >= routes.trustNs();
         if (holders > 0 && untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS / 2, this::sendOne);
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
             whenLate(LONG_NS, true);
-        } else if (!noticed || !send(copies, Route::isOpen)) {
+        } else if (!noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
             seek();
         }
     }
 
     private void seek() {
-        if (!send(1, route -> route.isHeardSince(startNs))) {
+        if (!send(1, 0, route -> route.isHeardSince(startNs))) {
             whenLate(grown(noticed ? routes.receiptNs() : routes.pongNs(), noticed ? 1 : 4), true);
             routes.seekLife(asked());
             if (!seeking) {
@@ -248,7 +255,7 @@ public final class Delivery {
     }
 
     private void onHeard() {
-        if (seeking && !isOver() && !send(1, route -> route.isHeardSince(startNs))) {
+        if (seeking && !isOver() && !send(1, 0, route -> route.isHeardSince(startNs))) {
             routes.whenHeard(this::onHeard);
         }
     }
@@ -286,6 +293,12 @@ public final class Delivery {
      */
     private void onBusy(Attempt attempt, long hintNs) {
         int validator = attempt.route.validator;
+        flying.remove(attempt);
+        if (attempt.choosy && attempt.wave > 1) {
+            // It bears out the word that the whole cluster is slow.
+            noticed = true;
+            return;
+        }
         attempt.route.blame(Grade.BUSY, transport.monotonicNs());
         if (busy.has(validator)) {
             tried = tried.with(validator);
@@ -295,8 +308,7 @@ public final class Delivery {
             }
         }
         busy = busy.with(validator);
-        flying.remove(attempt);
-        goOn(!routes.hasRoom(asked()), hintNs);
+        goOn(!attempt.choosy && !routes.hasRoom(asked()), hintNs);
     }
 
     private void moveOn(Attempt attempt) {

@@ -33,8 +33,12 @@ public interface Errands {
 
     long closeNs();
 
-    /** Sends on a connection that is open, or as soon as one that is being dialled is. */
-    void submit(int validator, byte[] entries, Listener listener);
+    /**
+     * Sends on a connection that is open, or as soon as one that is being dialled is.
+     *
+     * @param withinNs unless it is 0, a validator whose receipts now take longer says at once that it is busy
+     */
+    void submit(int validator, byte[] entries, long withinNs, Listener listener);
 
     /** Asks for receipts and verifies them. The list is empty if the validator gave no sound answer. */
     void awaitReceipts(int validator, Entries entries, Duration wait, Consumer<List<Fate>> then);

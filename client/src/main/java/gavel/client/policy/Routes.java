@@ -116,6 +116,13 @@ public final class Routes {
         return 2 * receipt.calmNs(roundTripNs);
     }
 
+    /** A validator that takes this long is slower than this client has lately seen. It is 0 if there is no other to go to. */
+    long worthLeavingNs() {
+        long nowNs = transport.monotonicNs();
+        boolean hasChoice = count(route -> route.isOpen() && !route.isSilent(nowNs)) > 1;
+        return hasChoice ? Math.max(receiptNs(), excusedNs()) - roundTripNs : 0;
+    }
+
     long excusedNs() {
         return excused.ns(roundTripNs, transport.monotonicNs());
     }

@@ -293,6 +293,7 @@ final class Receipts {
         if (!unacked.isEmpty()) {
             self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));
         }
+        self.unackedFor(endedNs.isEmpty() ? ownAgeNs() : 0);
         looking = !waits.isEmpty();
         return looking;
     }

@@ -11,6 +11,8 @@ import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -43,8 +45,13 @@ final class BidRoutes {
     void submit(Request request) {
         Digest auction = request.auction();
         Sender sender = sender(request);
+        Optional<Integer> withinMs = request.number("withinMs", Integer.MAX_VALUE);
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
+            if (withinMs.isPresent() && expectedMs() > withinMs.get()) {
+                refuseAsBusy(request, entries.count());
+                return;
+            }
             boolean queued = queue(
                     entryQueue,
                     request,
@@ -82,6 +89,15 @@ final class BidRoutes {
                 }));
     }
 
+    /** A core that is behind is so both when it takes the entries and when it gives their receipts. */
+    private long expectedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(2 * entryQueue.behindNs() + backend.validator().receiptsTakeNs());
+    }
+
+    private static void refuseAsBusy(Request request, int count) {
+        request.reply(Answers.all(count, new Answers.Refused(Reason.BUSY, RETRY_AFTER_MS)));
+    }
+
     private static Sender sender(Request request) {
         Incoming incoming = request.incoming();
         return new Sender(
@@ -104,7 +120,7 @@ final class BidRoutes {
         }
         boolean queued = queue.offer(request.caller(), count, step);
         if (!queued) {
-            request.reply(Answers.all(count, new Answers.Refused(Reason.BUSY, RETRY_AFTER_MS)));
+            refuseAsBusy(request, count);
         }
         return queued;
     }

@@ -26,6 +26,7 @@ public final class FairQueue {
 
     private long weight;
     private int turns;
+    private long busySinceNs;
 
     /**
      * Makes an empty queue.
@@ -52,10 +53,17 @@ public final class FairQueue {
             if (turns == mostTurns) {
                 return true;
             }
-            turns++;
+            if (turns++ == 0) {
+                busySinceNs = System.nanoTime();
+            }
         }
         threads.execute(this::takeTurn);
         return true;
+    }
+
+    /** How long it is since the queue was last empty. */
+    public synchronized long behindNs() {
+        return turns == 0 ? 0 : System.nanoTime() - busySinceNs;
     }
 
     private boolean hasRoom(Object sender, int taskWeight) {

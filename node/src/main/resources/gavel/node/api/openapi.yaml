@@ -114,6 +114,10 @@ paths:
             Asks for a notice. The reply's head is then sent, with this header, as soon as the validator has the
             entries, and its body follows. If a notice is late, this validator may be dead. It proves nothing.
           schema: {type: string, enum: ["1"]}
+        - name: withinMs
+          in: query
+          description: A validator whose receipts now take longer than this refuses at once as `busy`, and does no work on the entries.
+          schema: {type: integer, minimum: 0}
       requestBody:
         required: true
         description: 1 to 512 entries of 326 bytes, end to end. Sending the same bytes again is harmless.

@@ -18,7 +18,7 @@ record Sitting(Supplier<Set<String>> lies) {
         Set<String> told = lies.get();
         if (told.isEmpty()
                 || told.stream().noneMatch(Sitting::tells)
-                || !request.address().endsWith("/entries")) {
+                || !request.address().matches("/v1/auctions/[^/]+/entries(\\?.*)?")) {
             return true;
         }
         if (told.contains(WITH_NOTICE)) {

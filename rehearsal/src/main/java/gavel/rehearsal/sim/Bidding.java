@@ -100,11 +100,11 @@ final class Bidding implements SimulatedClient.Front {
     }
 
     @Override
-    public void submit(Machine door, Entries entries, Sender sender, Runnable notice, Consumer<Answers> reply) {
+    public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
         List<Bid> bids = IntStream.range(0, entries.count())
                 .mapToObj(i -> Objects.requireNonNull(byLeaf.get(entries.leaf(i))))
                 .toList();
-        notice.run();
+        sender.notice().run();
         door.validator().orElseThrow().submit(sale.id(), entries, sender, answers -> {
             hear(door, bids, answers);
             reply.accept(answers);

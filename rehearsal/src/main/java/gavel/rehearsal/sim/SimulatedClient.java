@@ -54,8 +54,8 @@ final class SimulatedClient implements Transport, Errands {
         /** Runs {@code action} when the process gets to it, if it ever does. */
         void serve(Machine door, Job job, Consumer<Validator> action);
 
-        /** Gives entries to the process that has been served them. */
-        void submit(Machine door, Entries entries, Sender sender, Runnable notice, Consumer<Answers> reply);
+        /** Gives entries to the process that has been served them, with {@link Errands#submit}'s condition. */
+        void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply);
 
         boolean isValid(CertifiedHeader certificate);
     }
@@ -230,7 +230,7 @@ final class SimulatedClient implements Transport, Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
         Connection connection = to(validator);
         AtomicBoolean answered = new AtomicBoolean();
         Runnable notice = () -> connection.tell(() -> {
@@ -243,8 +243,8 @@ final class SimulatedClient implements Transport, Errands {
                 reply -> front.submit(
                         connection.door,
                         new Entries(entries),
+                        withinNs,
                         new Sender(connectionId, true, notice),
-                        notice,
                         answers -> reply.accept(() -> {
                             answered.set(true);
                             listener.onAnswers(answers);

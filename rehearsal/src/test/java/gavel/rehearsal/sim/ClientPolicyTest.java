@@ -72,17 +72,17 @@ class ClientPolicyTest {
     }
 
     @Test
-    void aClusterThatSaysItIsSlowGetsFewCopies() {
-        Rush rush = run(-1_400, it -> it.at(-1_400, () -> it.network.change(slow(30))));
+    void aClusterThatTurnsVerySlowDoesNoWorkForCopies() {
+        Rush rush = run(-1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
 
-        assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(170);
-        assertThat(rush.forEachBid(REQUEST, -1_400, END_MS)).isLessThan(1.2);
+        assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(300);
+        assertThat(rush.takenForEachBid()).isLessThan(1.1);
     }
 
     @Test
     void copiesFadeWhileTheWholeClusterStaysSlowWithoutSayingSo() {
         Rush rush = run(-6_000, it -> {
-            it.furtherNotices = false;
+            it.saysItIsSlow = false;
             it.at(-6_000, () -> it.network.change(slow(40)));
         });
 

@@ -70,8 +70,8 @@ final class Rush implements SimulatedClient.Front {
     /** The validators that have no room. */
     final Set<Machine> full = new HashSet<>();
 
-    /** Over HTTP there are none. */
-    boolean furtherNotices = true;
+    /** Whether a slow validator sends further notices, and refuses those who want a quick one. */
+    boolean saysItIsSlow = true;
 
     /** What a request costs a real validator's port. A handshake costs five times that, and a ping a quarter. */
     long requestNs;
@@ -85,6 +85,7 @@ final class Rush implements SimulatedClient.Front {
     private final Map<Machine, Long> freeAtNs = new HashMap<>();
     private final List<Sent> sent = new ArrayList<>();
     private final List<Asked> asked = new ArrayList<>();
+    private final List<Long> taken = new ArrayList<>();
 
     Rush() {
         Size size = new Size(21, 14, 1);
@@ -162,6 +163,11 @@ final class Rush implements SimulatedClient.Front {
                 / due(fromMs, toMs).count();
     }
 
+    /** How many requests reached the validators' cores, for each bid. */
+    double takenForEachBid() {
+        return (double) taken.size() / sent.size();
+    }
+
     /** A line for each second. */
     String table(long fromMs) {
         StringBuilder table = new StringBuilder();
@@ -217,13 +223,16 @@ final class Rush implements SimulatedClient.Front {
     }
 
     @Override
-    public void submit(Machine door, Entries entries, Sender sender, Runnable notice, Consumer<Answers> reply) {
-        IntStream.range(0, sitters.getOrDefault(door, 1)).forEach(i -> agenda.after(i * 70 * MS, notice));
-        if (full.contains(door)) {
+    public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
+        Validator validator = door.validator().orElseThrow();
+        if (sitters.containsKey(door)) {
+            IntStream.range(0, sitters.get(door)).forEach(i -> agenda.after(i * 70 * MS, sender.notice()));
+        } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
             reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
-        } else if (!sitters.containsKey(door)) {
-            Sender seen = furtherNotices ? sender : new Sender(sender.connection(), sender.known());
-            door.validator().orElseThrow().submit(sale.id(), entries, seen, reply);
+        } else {
+            taken.add(agenda.nowNs());
+            sender.notice().run();
+            validator.submit(sale.id(), entries, saysItIsSlow ? sender : new Sender(sender.connection(), true), reply);
         }
     }
 
