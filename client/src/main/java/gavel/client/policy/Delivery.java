@@ -84,7 +84,7 @@ public final class Delivery {
         long repliedNs;
 
         Attempt(Route route, boolean choosy) {
- this.choosy = choosy;
+            this.choosy = choosy;
             this.route = route;
             this.typical = route.isOpen() && !burst;
         }
@@ -231,7 +231,8 @@ public final class Delivery {
         tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
         long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
-        boolean excused = flying.stream().anyMatch(attempt -> attempt.notices > 1) && nowNs - startNs >= routes.trustNs();
+        boolean excused =
+                flying.stream().anyMatch(attempt -> attempt.notices > 1) && nowNs - startNs >= routes.trustNs();
         if (holders > 0 && untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS / 2, this::sendOne);

@@ -91,7 +91,8 @@ final class BidRoutes {
 
     /** A core that is behind is so both when it takes the entries and when it gives their receipts. */
     private long expectedMs() {
-        return TimeUnit.NANOSECONDS.toMillis(2 * entryQueue.behindNs() + backend.validator().receiptsTakeNs());
+        return TimeUnit.NANOSECONDS.toMillis(
+                2 * entryQueue.behindNs() + backend.validator().receiptsTakeNs());
     }
 
     private static void refuseAsBusy(Request request, int count) {

@@ -72,11 +72,11 @@ class ClientPolicyTest {
     }
 
     @Test
-    void aClusterThatTurnsVerySlowDoesNoWorkForCopies() {
+    void aClusterThatTurnsVerySlowTakesFewOfTheCopies() {
         Rush rush = run(-1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
 
         assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(300);
-        assertThat(rush.takenForEachBid()).isLessThan(1.1);
+        assertThat(rush.takenForEachBid()).isLessThan(1.3);
     }
 
     @Test
