@@ -113,12 +113,15 @@ public final class Liveness {
 
     /** How many validators were heard from that lately, this one included. */
     public int heardWithin(long windowNs) {
-        long sinceNs = host.monotonicNs() - windowNs;
-        int heard = 1;
+        int heard = 0;
         for (int validator = 1; validator <= cluster.size(); validator++) {
-            heard += validator != self && heardNs[validator] - sinceNs > 0 ? 1 : 0;
+            heard += heardWithin(validator, windowNs) ? 1 : 0;
         }
         return heard;
+    }
+
+    public boolean heardWithin(int validator, long windowNs) {
+        return validator == self || host.monotonicNs() - heardNs[validator] < windowNs;
     }
 
     /**

@@ -272,7 +272,9 @@ final class Receipts {
             if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
                 continue;
             }
-            Optional<Miss> miss = miss(wait, nowNs, patienceNs, cutOff);
+            // An owner that has stopped will neither send its batch to those that lack it, nor record its stamp.
+            boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), FIRST_GUESS_NS);
+            Optional<Miss> miss = miss(wait, nowNs, orphaned ? 0 : patienceNs, cutOff);
             boolean lasts = miss.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {
                 close(wait);

@@ -68,6 +68,16 @@ class CopiesTest {
     }
 
     @Test
+    void aCopyDoesNotWaitOnAnOwnerThatHasFallenSilent() {
+        bench.inEarshot = List.of(3, 4);
+        bench.run(100);
+        bench.propose(one);
+        bench.send(1, bid);
+        bench.run(TICK_MS);
+        assertThat(bench.ownEntries()).isEqualTo(bid);
+    }
+
+    @Test
     void liarsWhoTakeTurnsToHoldABidGetOneWaitBetweenThem() {
         bench.propose(one);
         bench.send(1, bid);
