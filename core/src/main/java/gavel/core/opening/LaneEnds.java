@@ -9,15 +9,19 @@ import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Opened;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Starts on each lane's last chunk between the close and the cut, while the workers would be idle. Where that chunk ends
- * is not known yet, but its firm entries are certain to be in it. Their shares are kept until it is whole.
+ * Starts on each lane's last chunk before the cut, while the workers would be idle. Where that chunk ends is not known
+ * yet, but its firm entries are certain to be in it. Their shares are kept until it is whole.
  */
 final class LaneEnds {
     private record Task(ChunkId chunk) {}
+
+    /** A busy lane fills a chunk sooner than this, and a whole chunk costs less than its pieces. */
+    private static final long LEFT_NS = Duration.ofSeconds(1).toNanos();
 
     private final Parts parts;
     private final FirmLanes lanes;
@@ -27,6 +31,21 @@ final class LaneEnds {
         this.lanes = lanes;
     }
 
+    /** For the last seconds of bidding. With many shards, most of what is left at the close would be in quiet lanes' ends. */
+    void workAhead() {
+        long oldNs = parts.self().host().wallNs() - LEFT_NS;
+        for (ChunkId id : parts.chunks().unfinished()) {
+            List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
+            int from = unshared(id);
+            if (from < Opened.length(firm)
+                    && Source.holding(firm, from, from + 1).getFirst().batch().stampNs() < oldNs
+                    && expectsToBeAsked(id)) {
+                parts.jobs().addOptional(new Task(id), () -> extend(id));
+            }
+        }
+    }
+
+    /** Between the close and the cut. */
     void advance() {
         for (ChunkId id : parts.chunks().unfinished()) {
             if (expectsToBeAsked(id)) {
@@ -40,7 +59,7 @@ final class LaneEnds {
     private Optional<Job<?>> extend(ChunkId id) {
         List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
         Optional<Prefix> done = parts.chunks().prefix(id);
-        int from = id.start() + done.map(Prefix::size).orElse(0);
+        int from = unshared(id);
         int to = Opened.length(firm);
         if (to <= from
                 || to >= id.end()
@@ -58,6 +77,10 @@ final class LaneEnds {
                             return done.map(before -> before.followedBy(more)).orElse(more);
                         },
                         prefix -> parts.chunks().keep(id, prefix)));
+    }
+
+    private int unshared(ChunkId id) {
+        return id.start() + parts.chunks().prefix(id).map(Prefix::size).orElse(0);
     }
 
     private boolean expectsToBeAsked(ChunkId id) {

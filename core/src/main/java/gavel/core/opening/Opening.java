@@ -158,7 +158,9 @@ public final class Opening {
         }
         combinations.fetchOverdue();
         opener.advance();
-        if (parts.turns().closed() && !parts.turns().hurried()) {
+        if (yields) {
+            laneEnds.workAhead();
+        } else if (parts.turns().closed() && !parts.turns().hurried()) {
             laneEnds.advance();
         }
         releaser.advance();

@@ -150,14 +150,28 @@ class OpeningTest {
     void theFirmPartOfALanesLastChunkIsSharedBeforeTheCutAndSentAfterIt() {
         all.runToClose();
         int sent = all.traffic.size();
-        int jobs = jobsRun();
+        int jobs = jobsRun(all);
         all.living().forEach(member -> member.opening.advance());
         all.agenda.runFor(ofMillis(100));
-        assertThat(jobsRun() - jobs).isEqualTo(DAY.cluster.size());
+        assertThat(jobsRun(all) - jobs).isEqualTo(DAY.cluster.size());
         assertThat(all.traffic).hasSize(sent);
         all.logCut();
         all.assertOpensWithin(ofMillis(400));
         DAY.assertRight(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, all.evidence(1)));
+    }
+
+    @Test
+    void aQuietLanesLastChunkIsSharedAheadInTheLastSecondsOfBidding() {
+        Openings quiet = new Openings(new Day(5, 7, 75, Day.CLOSE.minusSeconds(3)), 1);
+        quiet.agenda.runFor(Day.CLOSE.minusMillis(500));
+        int sent = quiet.traffic.size();
+        int jobs = jobsRun(quiet);
+        quiet.living().forEach(member -> member.opening.advance());
+        quiet.agenda.runFor(ofMillis(100));
+        assertThat(jobsRun(quiet) - jobs).isEqualTo(DAY.cluster.quorum());
+        assertThat(quiet.traffic).hasSize(sent);
+        quiet.close();
+        quiet.assertOpensWithin(ofMillis(400));
     }
 
     @Test
@@ -186,7 +200,7 @@ class OpeningTest {
         assertThat(all.sent(Propose.class)).allMatch(sent -> sent.to() <= 5);
     }
 
-    private int jobsRun() {
+    private static int jobsRun(Openings all) {
         return all.living().stream().mapToInt(member -> member.host.jobsRun).sum();
     }
 
