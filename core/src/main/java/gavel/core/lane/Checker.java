@@ -162,10 +162,15 @@ final class Checker implements FirmLanes {
                     self.host().mark(Mark.TRUSTED_SIGNATURES);
                 }
                 known.started++;
-                load.add(next.get(), vouched);
+                load.add(next.get(), vouched || wasAdmittedHere(lane.id()));
             }
         }
         return load;
+    }
+
+    /** This boot's own lane has only entries that it checked on arrival. */
+    private boolean wasAdmittedHere(LaneId lane) {
+        return lane.owner() == self.validator() && lane.boot() == self.boots().of(self.validator());
     }
 
     private void finish(List<CheckedBatch> batches, boolean full) {
