@@ -11,6 +11,8 @@ public enum Threshold {
     FAR_BEHIND(32_768),
     /** Signatures of firm batches in one job. */
     CHECKER_JOB(1024),
+    /** Entries that the core's thread files in one event, and that are worth storing ahead of a tick. */
+    SLICE(256),
     /** Arriving entries in one job. */
     CHECK_JOB(256),
     /** The entries that an owner puts in one batch. It goes to every peer, and the next tick waits behind it. */

@@ -8,8 +8,10 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.opening.Opened;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -117,7 +119,7 @@ final class Checker implements FirmLanes {
                 return;
             }
             jobs++;
-            self.host().work(priority(), load::check, batches -> finish(batches, load.isFull()));
+            self.host().work(priority(), load::check, batches -> finish(batches.iterator(), load.isFull()));
         }
     }
 
@@ -173,9 +175,15 @@ final class Checker implements FirmLanes {
         return lane.owner() == self.validator() && lane.boot() == self.boots().of(self.validator());
     }
 
-    private void finish(List<CheckedBatch> batches, boolean full) {
-        jobs--;
-        for (CheckedBatch batch : batches) {
+    /** A full job takes this thread 10 ms to file, so it goes in slices and ticks pass between them. */
+    private void finish(Iterator<CheckedBatch> batches, boolean full) {
+        for (int filed = 0; batches.hasNext(); ) {
+            if (filed >= self.host().threshold(Threshold.SLICE)) {
+                self.host().after(Duration.ZERO, () -> finish(batches, full));
+                return;
+            }
+            CheckedBatch batch = batches.next();
+            filed += batch.batch().entries().count();
             Progress known = of(batch.batch().header().lane());
             known.outOfOrder.put(batch.batch().header().number(), batch);
             for (CheckedBatch next; (next = known.outOfOrder.remove(known.checked.size() + 1)) != null; ) {
@@ -184,6 +192,7 @@ final class Checker implements FirmLanes {
                 onChecked.accept(next);
             }
         }
+        jobs--;
         restampWholeLanes();
         // During bidding the word goes with a tick, in its packet.
         if (awaited.getAsBoolean()) {

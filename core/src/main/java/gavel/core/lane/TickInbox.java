@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Listing;
 import gavel.protocol.bid.Entries;
@@ -23,9 +24,6 @@ import java.util.stream.Stream;
 final class TickInbox {
     /** Seconds of ticks from every peer. Only a process whose disk has stopped comes near it. */
     private static final int MOST_WAITING = 8192;
-
-    /** Storing so many entries takes longer than another group of signatures does. */
-    private static final int MANY_ENTRIES = 256;
 
     private record Arrival(int sender, LaneMessage.Tick tick) {}
 
@@ -57,7 +55,7 @@ final class TickInbox {
         for (Arrival arrival : waiting) {
             entries += arrival.tick().batch().map(it -> it.entries().count()).orElse(0);
         }
-        return entries >= MANY_ENTRIES;
+        return entries >= self.host().threshold(Threshold.SLICE);
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */

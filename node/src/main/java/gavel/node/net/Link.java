@@ -68,7 +68,7 @@ final class Link {
         this.log = sockets.site().log(Link.class);
         this.peer = peer;
         this.bulk = bulk;
-        this.thread = sockets.thread(peer, bulk);
+        this.thread = sockets.thread(bulk);
         this.traffic = traffic;
         this.receiver = receiver;
         this.outbox = new Outbox(bulk ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 4, traffic);

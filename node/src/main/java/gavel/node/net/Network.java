@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * each is dialled when it is first needed. A link delivers in order and once, across lost connections too. It drops
  * messages only if its queue is full or its peer cannot be dialled.
  *
- * <p>Each kind of link has threads of its own, and all bulk together gets the receiver's thread for one short turn at a
+ * <p>Each kind of link has a thread of its own, and all bulk together gets the receiver's thread for one short turn at a
  * time. So neither bulk nor a storm of clients delays a vote.
  */
 public final class Network<M> implements AutoCloseable {

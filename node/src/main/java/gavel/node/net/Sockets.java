@@ -35,7 +35,6 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -43,17 +42,11 @@ import org.jspecify.annotations.Nullable;
 final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
     private static final int MAX_STRANGERS = 256;
-    private static final int MAX_PROMPT_THREADS = 2;
 
     private final Site site;
     private final BiFunction<Peer, Boolean, Link> links;
-    /** A broadcast is a system call for each peer, so threads share the peers out. */
-    private final List<LinkThread> prompt = Stream.generate(() -> new LinkThread("peers"))
-            .limit(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_PROMPT_THREADS))
-            .toList();
-
-    /** It has a connection until the hello says what that is for. */
-    private final LinkThread acceptor = prompt.getFirst();
+    /** It also has each accepted connection until the hello says what that is for. */
+    private final LinkThread prompt = new LinkThread("peers");
 
     private final LinkThread bulk = new LinkThread("peers-bulk");
     private final Addresses addresses = new Addresses();
@@ -63,7 +56,7 @@ final class Sockets implements AutoCloseable {
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
 
     /** Closed by hand: an event loop that shuts down while busy can leave its channels open, and the port taken. */
-    private final ChannelGroup channels = new DefaultChannelGroup(acceptor.loop(), true);
+    private final ChannelGroup channels = new DefaultChannelGroup(prompt.loop(), true);
 
     Sockets(Site site, BiFunction<Peer, Boolean, Link> links) {
         this.site = site;
@@ -100,7 +93,7 @@ final class Sockets implements AutoCloseable {
     void listen() throws IOException {
         int port = site.endpoint(site.self()).peerPort();
         ChannelFuture bound = new ServerBootstrap()
-                .group(acceptor.loop())
+                .group(prompt.loop())
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer())
@@ -118,15 +111,15 @@ final class Sockets implements AutoCloseable {
     }
 
     LinkThread acceptor() {
-        return acceptor;
+        return prompt;
     }
 
-    LinkThread thread(Peer peer, boolean forBulk) {
-        return forBulk ? bulk : prompt.get(peer.validator() % prompt.size());
+    LinkThread thread(boolean forBulk) {
+        return forBulk ? bulk : prompt;
     }
 
     List<LinkThread> threads() {
-        return Stream.concat(prompt.stream(), Stream.of(bulk)).toList();
+        return List.of(prompt, bulk);
     }
 
     void dial(Redialler.Attempt attempt) {
@@ -216,7 +209,7 @@ final class Sockets implements AutoCloseable {
             @Override
             protected void initChannel(Channel channel) {
                 strangers.add(channel);
-                var _ = channel.closeFuture().addListener(_ -> acceptor.execute(() -> strangers.remove(channel)));
+                var _ = channel.closeFuture().addListener(_ -> prompt.execute(() -> strangers.remove(channel)));
                 if (strangers.size() > MAX_STRANGERS) {
                     var _ = strangers.removeFirst().close();
                 }
