@@ -73,7 +73,7 @@ The API's threads on the separate machines, by the innermost layer of each sampl
 
 With a connection for each account, every bid is its own read, write and wake. Taking bids straight from Netty's frames could
 save at most Vert.x's 14%, about 30 µs of 220, for a second HTTP stack with its own limits. Encoding each certificate once could
-save under 3%. Neither was built, so HTTP costs what it did.
+save under 3%. Neither was built. The Java client later left HTTP for [frames](frames.md).
 
 An idle connection that has made one request holds 9.0 KB of heap and 6.7 KB outside it (`IdleConnectionsBenchmark`, from 3,000
 to 15,000 connections), so 15,000 take about 235 MB. It is spread over Netty's and Vert.x's objects, and the largest part, the

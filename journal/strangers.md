@@ -37,8 +37,41 @@ last row is still slow, because the flood asks again whenever it is refused and 
 With 400 idle strangers for each validator's 300 places, 1.2.0's `gavel bid place` exited 3 against 1.2.0's validators. Against these
 it had its receipt in 1.3 s.
 
+## Off the bids' threads
+
+On 21 separate machines, strangers who held 11,000 connections to each validator and dialled again cost 293 honest bids. Fewer of them, with
+readers of shares and forgeries, cost 27,058. Their 1,000 handshakes a second took 80% of a core on the threads that carried bids, and the readers took 1.2 cores.
+
+| change | why |
+| --- | --- |
+| One thread at niceness 10 accepts connections and does every handshake | a storm then yields to ticks. Since it also accepts, it cannot take sockets faster than it closes those that they displace |
+| A [framed](frames.md) connection stays there until it is known, and then moves | nothing that a stranger sends in frames runs on the bids' thread |
+| Strangers' reads there wait for turns, and a connection's first 4 KiB have their own queue | without it, four connections that flooded kept a newcomer waiting behind thousands of their requests (`FramedConnectionTest`) |
+| Around a close, a stranger's read of shares or rows is followed by a rest 15 times as long | niceness alone left them as much as share work got, and their garbage was collected at full priority. They fell from 126% of a core to 4% |
+| A stranger that is refused as busy is not read for 100 ms | closing it made it dial and ask again, and refusing it made it ask again at once |
+
+Each row is one whole day on separate machines, and counts bids due up to 1 s before the close.
+
+| strangers' connections to each validator | commit | missed | median wait | rush wait | results | most memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11,000, which fill it | d998b84 | 293 | 161 ms | 2,499 ms | 9.8 s | 3.3 GB |
+| 7,500 that fill it, with readers and forgeries | d32db0a | 27,058 | 401 ms | 17,727 ms | 15.0 s | 3.7 GB |
+| 11,000 that fill it, with readers and forgeries | be1f9f2 | 0 | 146 ms | 978 ms | 8.5 s | 3.4 GB |
+
+The margin is thin: the earliest bid to be missed in the last row was due 850 ms before the close. The storm still took half a core for
+handshakes, 0.4 for HTTP and about 0.3 in the tunnel, and the load machines, which also played the strangers, were nearly full. A run at 045b82f had a rush wait
+of 409 ms, but its load processes ran out of files and never filled a validator, so it does not count.
+
+With 200 readers and heaps of 200 MB on one busy machine, the median wait went from 242 ms to 143 and 44 in two runs. The worst second was
+1.3 s before, and 3.3 and 1.1 s after. In the run whose waits I listed, the long ones came in the flood's first ten seconds, and in the other the collector was then copying its waiting requests.
+
+I did not limit the rate of handshakes. Strangers who are displaced dial again at once, so a newcomer at their address queues behind all of them, and a lower rate
+only makes it wait longer.
+
 ## What is left open
 
-- Strangers can keep an event loop busy with handshakes. Those yield to open connections, but not to other threads.
+- Vert.x cannot move a connection between threads, so browsers and older clients share the HTTP threads with strangers who speak HTTP. Only the handshakes have left them.
+- A newcomer at the strangers' own address waits behind their handshakes. The first bids of the last run took up to 3 s.
 - A stranger with thousands of connections gets as many places in each rotation, so it can slow a newcomer's reads.
 - A client that has neither proved an account nor bid can lose an idle connection to strangers at its own address.
+- The rehearsal's strangers speak only HTTP, which costs a validator more. Those that speak frames are tested on one server.

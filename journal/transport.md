@@ -52,8 +52,13 @@ second beside the first. With 2 of 4 validators parted for 2 s, from 6 s before 
 3.4 s, and results came 0.9 s after the close. An idle connection now writes 20 bytes a second. I did not measure what that adds to the
 [idle figures](#idle).
 
+That second was too long in a rush: after a partition of 2 s, links came back up to a second after it had healed. Attempts now follow each other
+after an eighth of the time spent dialling, from 250 ms to 1 s, and each is kept for a second. With 3 of 7 parted, the three links of one validator
+came back over 830 ms before, and over 60 ms after, in one run each. The rest of the long waits was the client's: it doubled its pauses while there was no quorum.
+
 ## A storm of handshakes
 
+Handshakes have since moved to [a thread of their own](strangers.md#off-the-bids-threads), and keep these turns there.
 Vert.x tells of a connection only after its TLS handshake, and does handshakes on the loops that carry receipts. I opened
 2,000 connections at once to a server with one loop, while an earlier client kept asking. Ten storms each, on a busy machine:
 
@@ -85,7 +90,7 @@ seconds of CPU:
 A sleep is a wake-up too, and at these rates it gathers too little. The machine was overloaded, which batches by itself, so an
 idle one might differ. None of the three variants was committed.
 Taking bids below Vert.x, from Netty's frames, would save about a quarter by the profile. It would be a
-second HTTP server with bounds of its own, and I did not build it.
+second HTTP server with bounds of its own, and I did not build it. The Java client later left HTTP for [frames](frames.md).
 
 The codec did gain (44a6ff4). Joining each record's from method handles took a batch header from 175 to 41-62 ns to encode and from
 124-194 to 55-83 ns to decode, and a large certificate by a little over a third each way. It adds 40 to 140 ms to a start.

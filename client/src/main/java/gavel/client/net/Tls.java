@@ -1,16 +1,19 @@
 package gavel.client.net;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 
-/** How both ends of a connection to the API set up TLS. */
+/** How both ends of a connection to the API set up TLS, and how any connection is given up. */
 public final class Tls {
     private Tls() {}
 
@@ -33,5 +36,11 @@ public final class Tls {
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Closes beneath TLS, whose orderly close would wait for a peer that may never read its farewell. */
+    public static void drop(Channel channel) {
+        var _ = Objects.requireNonNullElse(channel.pipeline().context(SslHandler.class), channel)
+                .close();
     }
 }

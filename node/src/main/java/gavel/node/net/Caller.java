@@ -1,10 +1,10 @@
 package gavel.node.net;
 
+import gavel.client.net.Tls;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslHandler;
 import io.vertx.ext.web.RoutingContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,7 +13,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -140,13 +139,7 @@ public final class Caller {
     }
 
     void drop() {
-        execute(this::dropNow);
-    }
-
-    /** On the connection's loop. It closes beneath TLS, whose orderly close would wait for a client that may never read. */
-    void dropNow() {
-        var tls = channel.pipeline().context(SslHandler.class);
-        var _ = Objects.requireNonNullElse(tls, channel).close();
+        execute(() -> Tls.drop(channel));
     }
 
     /** One IPv6 subscriber has at least a whole /64. */

@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import gavel.client.net.Tls;
 import gavel.core.message.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -107,7 +108,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             link.inbox().release(incoming.length);
             incoming = null;
         }
-        var _ = channel.close();
+        Tls.drop(channel);
         link.closed(this, why);
     }
 

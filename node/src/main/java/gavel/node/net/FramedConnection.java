@@ -3,6 +3,7 @@ package gavel.node.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.client.net.Frames;
+import gavel.client.net.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -66,7 +67,7 @@ final class FramedConnection extends ByteToMessageDecoder {
     /** A client that hangs up or talks nonsense is no news, and could fill the log. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        caller.dropNow();
+        Tls.drop(caller.channel());
     }
 
     @Override
@@ -79,7 +80,7 @@ final class FramedConnection extends ByteToMessageDecoder {
 
     private void begin(Frames.RequestHead head) {
         if (++unanswered > Frames.MOST_UNANSWERED) {
-            caller.dropNow();
+            Tls.drop(caller.channel());
             return;
         }
         Request request = new Request(head);

@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import gavel.client.net.Tls;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -40,7 +41,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     /** A client that hangs up or fails its handshake is no news, and could fill the log. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        caller.dropNow();
+        Tls.drop(caller.channel());
     }
 
     private void leave(ChannelHandlerContext context) {

@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import gavel.client.net.Tls;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ final class Redialler {
         private void abandon() {
             attempts.remove(this);
             if (channel != null) {
-                var _ = channel.close();
+                Tls.drop(channel);
             }
         }
     }
