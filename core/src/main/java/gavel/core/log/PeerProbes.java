@@ -25,6 +25,7 @@ final class PeerProbes {
     private final long[] roundTripsNs;
 
     private final OptionalLong[] owedSinceNs;
+    private long resetNs;
     private long probedNs;
     private boolean syncing;
 
@@ -39,7 +40,8 @@ final class PeerProbes {
     void reset() {
         Arrays.fill(roundTripsNs, 0);
         Arrays.fill(owedSinceNs, OptionalLong.empty());
-        probedNs = nowNs() - LEAST_PERIOD_NS;
+        resetNs = nowNs();
+        probedNs = resetNs - LEAST_PERIOD_NS;
     }
 
     /** Like a vote, a probe waits for the disk, so that a slow one here is not blamed on the leader. */
@@ -57,8 +59,9 @@ final class PeerProbes {
         }
     }
 
+    /** An echo from before the last reset is invented, or from another boot's clock, and its round trip means nothing. */
     void onEcho(int sender, long sentNs) {
-        if (owedSinceNs[sender - 1].isPresent() && probedNs - sentNs >= 0) {
+        if (owedSinceNs[sender - 1].isPresent() && sentNs - resetNs >= 0 && probedNs - sentNs >= 0) {
             roundTripsNs[sender - 1] = nowNs() - sentNs;
             owedSinceNs[sender - 1] = sentNs == probedNs ? OptionalLong.empty() : OptionalLong.of(probedNs);
         }
