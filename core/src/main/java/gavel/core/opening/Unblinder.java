@@ -39,7 +39,7 @@ final class Unblinder {
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
-    /** Each takes 1 MB. A validator of 21 has about 75 on a day of 1.5 million bids, and 110 with a third down. */
+    /** Each takes 0.8 MB. A validator of 21 has about 75 on a day of 1.5 million bids, and 110 with a third down. */
     private static final int MAX_PREPARED = 128;
 
     private record Preparation(ChunkId chunk) {}

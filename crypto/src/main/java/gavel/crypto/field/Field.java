@@ -53,17 +53,17 @@ public interface Field<E> {
     void plusMinusSquare(E sum, @Nullable E difference, E c, int k, E a);
 
     /** Sets each lane to the number stored at {@code offsets[lane] + shift}. The offsets must be public. */
-    void gather(E result, double[] from, int[] offsets, int shift);
+    void gather(E result, long[] from, int[] offsets, int shift);
 
     /** Sets one lane to a stored number times a sign, 1 or -1. */
-    void load(E result, int lane, double[] from, int offset, double sign);
+    void load(E result, int lane, long[] from, int offset, long sign);
 
     /** Writes one lane as {@link Limbs}. */
-    void store(E a, int lane, double[] to, int offset);
+    void store(E a, int lane, long[] to, int offset);
 
     /** Sets each lane to that lane of the entry that its digit, from -8 to 8, selects. It reads every entry. */
-    void lookUp(E result, E[] table, double[] digits, Parity parity);
+    void lookUp(E result, E[] table, long[] digits, Parity parity);
 
     /** The same for a table that all lanes share: entries stored one after another from {@code offset}. */
-    void lookUpStored(E result, double[] table, int offset, double[] digits, Parity parity);
+    void lookUpStored(E result, long[] table, int offset, long[] digits, Parity parity);
 }

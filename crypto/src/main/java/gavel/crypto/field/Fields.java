@@ -8,7 +8,7 @@ public interface Fields {
 
     /** Vectors once they are warm and the work fills enough lanes; otherwise longs. */
     static Fields fastest() {
-        return count -> Warmer.INSTANCE.vectorsPay(count) ? new VectorField(count) : LongField.INSTANCE;
+        return count -> Warmer.INSTANCE.vectorsPay(count) ? Warmer.vectorField(count) : LongField.INSTANCE;
     }
 
     /** Starts warming the vector code in the background, if this machine can use it. */

@@ -1,20 +1,16 @@
 package gavel.crypto.field;
 
-import static gavel.crypto.field.Limbs.low;
-
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lane of five signed 51-bit limbs. It needs no warming and no special hardware.
  *
- * <p>At size s a limb is within 1.02s * 2^51. {@link #high} needs 19 times a limb below 2^58 (s up to 6.6) and twice a
- * limb below 2^55 (7.8). A column's high parts, times 19 for the top one, stay below 2^63 while the sizes multiply to
- * 41 or less.
+ * <p>{@link #high} needs 19 times a limb below 2^58 and twice a limb below 2^55, which holds up to size 13. A column's high
+ * parts, times 19 for the top one, stay below 2^63 while the sizes multiply to 160 or less.
  */
 final class LongField implements Field<long[]> {
     static final LongField INSTANCE = new LongField();
-
-    private static final int LIMBS = 5;
 
     private LongField() {}
 
@@ -25,12 +21,12 @@ final class LongField implements Field<long[]> {
 
     @Override
     public long[] register() {
-        return new long[LIMBS];
+        return new long[Limbs.COUNT];
     }
 
     @Override
     public long[][] registers(int count) {
-        return new long[count][LIMBS];
+        return new long[count][Limbs.COUNT];
     }
 
     @Override
@@ -61,7 +57,7 @@ final class LongField implements Field<long[]> {
         long low3 = a0 * b3 + a1 * b2 + a2 * b1 + a3 * b0 + a4 * w4 - (high3 << 51);
         long high4 = high(a0, b4) + high(a1, b3) + high(a2, b2) + high(a3, b1) + high(a4, b0);
         long low4 = a0 * b4 + a1 * b3 + a2 * b2 + a3 * b1 + a4 * b0 - (high4 << 51);
-        carry(product, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3);
+        Limbs.carry(low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3, product, 0);
     }
 
     @Override
@@ -87,12 +83,12 @@ final class LongField implements Field<long[]> {
         long low3 = twice0 * a3 + twice1 * a2 + a4 * w4 - (high3 << 51);
         long high4 = high(twice0, a4) + high(twice1, a3) + high(a2, a2);
         long low4 = twice0 * a4 + twice1 * a3 + a2 * a2 - (high4 << 51);
-        carry(square, low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3);
+        Limbs.carry(low0 + 19 * high4, low1 + high0, low2 + high1, low3 + high2, low4 + high3, square, 0);
     }
 
     @Override
     public void plusMinus(long[] sum, long[] difference, long[] c, int k, long[] a) {
-        for (int i = 0; i < LIMBS; i++) {
+        for (int i = 0; i < Limbs.COUNT; i++) {
             long left = c[i];
             long right = k * a[i];
             difference[i] = left - right;
@@ -113,37 +109,26 @@ final class LongField implements Field<long[]> {
     }
 
     @Override
-    public void gather(long[] result, double[] from, int[] offsets, int shift) {
+    public void gather(long[] result, long[] from, int[] offsets, int shift) {
         load(result, 0, from, offsets[0] + shift, 1);
     }
 
     @Override
-    public void load(long[] result, int lane, double[] from, int at, double sign) {
-        convert(
-                result,
-                sign * from[at],
-                sign * from[at + 1],
-                sign * from[at + 2],
-                sign * from[at + 3],
-                sign * from[at + 4],
-                sign * from[at + 5]);
+    public void load(long[] result, int lane, long[] from, int at, long sign) {
+        for (int i = 0; i < Limbs.COUNT; i++) {
+            result[i] = sign * from[at + i];
+        }
     }
 
     @Override
-    public void store(long[] a, int lane, double[] to, int offset) {
-        Limbs.write(
-                low(a[0], 43),
-                (a[0] >> 43) + (low(a[1], 34) << 8),
-                (a[1] >> 34) + (low(a[2], 26) << 17),
-                (a[2] >> 26) + (low(a[3], 17) << 25),
-                (a[3] >> 17) + (low(a[4], 9) << 34),
-                a[4] >> 9,
-                to,
-                offset);
+    public void store(long[] a, int lane, long[] to, int offset) {
+        for (int i = 0; i < Limbs.COUNT; i++) {
+            to[offset + i] = a[i];
+        }
     }
 
     @Override
-    public void lookUp(long[] result, long[][] table, double[] digits, Parity parity) {
+    public void lookUp(long[] result, long[][] table, long[] digits, Parity parity) {
         int digit = (int) digits[0];
         long r0 = 0;
         long r1 = 0;
@@ -167,25 +152,12 @@ final class LongField implements Field<long[]> {
     }
 
     @Override
-    public void lookUpStored(long[] result, double[] table, int offset, double[] digits, Parity parity) {
+    public void lookUpStored(long[] result, long[] table, int offset, long[] digits, Parity parity) {
         int digit = (int) digits[0];
-        double r0 = 0;
-        double r1 = 0;
-        double r2 = 0;
-        double r3 = 0;
-        double r4 = 0;
-        double r5 = 0;
+        Arrays.fill(result, 0);
         for (int entry = 0; entry < TABLE_ENTRIES; entry++) {
-            double weight = weight(digit, entry, parity);
-            int at = offset + entry * Limbs.COUNT;
-            r0 += weight * table[at];
-            r1 += weight * table[at + 1];
-            r2 += weight * table[at + 2];
-            r3 += weight * table[at + 3];
-            r4 += weight * table[at + 4];
-            r5 += weight * table[at + 5];
+            addTimes(result, weight(digit, entry, parity), table, offset + entry * Limbs.COUNT);
         }
-        convert(result, r0, r1, r2, r3, r4, r5);
     }
 
     /** 0 unless the digit selects this entry, and then 1 or -1. It has no comparison, which could become a branch. */
@@ -196,28 +168,14 @@ final class LongField implements Field<long[]> {
         return selected & (1 | (negative & parity.factor));
     }
 
-    private static void convert(long[] result, double d0, double d1, double d2, double d3, double d4, double d5) {
-        long l1 = (long) (d1 * 0x1p-43);
-        long l2 = (long) (d2 * 0x1p-85);
-        long l3 = (long) (d3 * 0x1p-128);
-        long l4 = (long) (d4 * 0x1p-170);
-        result[0] = (long) d0 + (low(l1, 8) << 43);
-        result[1] = (l1 >> 8) + (low(l2, 17) << 34);
-        result[2] = (l2 >> 17) + (low(l3, 25) << 26);
-        result[3] = (l3 >> 25) + (low(l4, 34) << 17);
-        result[4] = (l4 >> 34) + ((long) (d5 * 0x1p-213) << 9);
+    private static void addTimes(long[] sum, long weight, long[] from, int at) {
+        for (int i = 0; i < Limbs.COUNT; i++) {
+            sum[i] += weight * from[at + i];
+        }
     }
 
     /** The floor of ab / 2^51. */
     private static long high(long a, long b) {
         return Math.multiplyHigh(a << 8, b << 5);
-    }
-
-    private static void carry(long[] result, long t0, long t1, long t2, long t3, long t4) {
-        result[0] = low(t0, 51) + 19 * (t4 >> 51);
-        result[1] = low(t1, 51) + (t0 >> 51);
-        result[2] = low(t2, 51) + (t1 >> 51);
-        result[3] = low(t3, 51) + (t2 >> 51);
-        result[4] = low(t4, 51) + (t3 >> 51);
     }
 }

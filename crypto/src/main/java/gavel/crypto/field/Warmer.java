@@ -13,6 +13,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * Gets the vector routines compiled on a thread of its own, and keeps them so. A routine is warm when a call allocates
  * nothing, which unlike a timing does not depend on how busy the machine is.
  *
+ * <p>Vector code is fast only as C2 compiles it; otherwise every step allocates, and it is hundreds of times slower. So
+ * a field has all of it in five routines. Each one takes and returns no vector and calls no helper, so that it needs no
+ * inlining of ours; has no branch on data, and none that warming does not take, so that no input can deoptimise it; and
+ * is longer than the 325 bytes that C2 will inline, so that its one compiled copy serves every caller, however cold.
+ *
  * <p>The JVM discards compiled code that has not run for some collections. So the thread goes on calling each routine
  * once a second. If one is cold all the same, work returns to longs until it is warm again.
  */
@@ -74,7 +79,7 @@ final class Warmer {
     }
 
     private void keepWarm(ThreadMXBean threads) throws InterruptedException {
-        List<Runnable> routines = routines();
+        List<Runnable> routines = routines(vectorField(1));
         int calls = CALLS_TO_QUEUE;
         while (threads.isThreadAllocatedMemoryEnabled()) {
             List<Runnable> cold = routines.stream()
@@ -100,11 +105,16 @@ final class Warmer {
         return threads.getCurrentThreadAllocatedBytes() != beforeBytes;
     }
 
-    private static List<Runnable> routines() {
-        VectorField field = new VectorField(1);
-        double[][] table = field.registers(Field.TABLE_ENTRIES);
-        double[] zeros = field.register();
-        double[] result = field.register();
+    /** Only for a machine that {@link #machineSuits suits}. */
+    static Field<?> vectorField(int count) {
+        return WideField.MACHINE_WIDTH >= WideField.WIDTH ? new WideField(count) : new NarrowField(count);
+    }
+
+    private static <E> List<Runnable> routines(Field<E> field) {
+        E[] table = field.registers(Field.TABLE_ENTRIES);
+        E zeros = field.register();
+        E result = field.register();
+        long[] stored = new long[Field.TABLE_ENTRIES * Limbs.COUNT];
         return List.of(
                 inTurn(
                         () -> field.multiply(result, zeros, zeros),
@@ -115,8 +125,8 @@ final class Warmer {
                         () -> field.plusMinusSquare(result, null, zeros, 1, zeros),
                         () -> field.plusMinusSquare(result, result, zeros, 1, zeros)),
                 () -> field.plusMinus(result, result, zeros, 1, zeros),
-                () -> field.lookUp(result, table, zeros, Parity.ODD),
-                () -> field.lookUpStored(result, zeros, 0, zeros, Parity.ODD));
+                () -> field.lookUp(result, table, stored, Parity.ODD),
+                () -> field.lookUpStored(result, stored, 0, stored, Parity.ODD));
     }
 
     /** The ways through one routine. C2 would leave out a way that it had never seen taken. */
@@ -138,7 +148,7 @@ final class Warmer {
             }
             // Last, because a JVM that has loaded it cannot write an ahead-of-time cache.
             Class.forName("jdk.incubator.vector.DoubleVector");
-            return VectorField.WIDTH >= 4;
+            return WideField.MACHINE_WIDTH >= 4;
         } catch (ClassNotFoundException absent) {
             return false;
         }

@@ -26,8 +26,8 @@ final class Algebra<E> {
     private int used;
     private final E unused;
     private final E[] choices;
-    private final double[] digits;
-    private final double[] limbs;
+    private final long[] digits;
+    private final long[] limbs;
     private final int[] limbOffsets;
     private final long[] words = new long[4];
 
@@ -40,8 +40,8 @@ final class Algebra<E> {
         sqrtM1 = Constant.SQRT_M1.in(field);
         unused = field.register();
         choices = Arrays.copyOf(field.registers(0), Field.TABLE_ENTRIES);
-        digits = new double[lanes];
-        limbs = new double[lanes * Limbs.COUNT];
+        digits = new long[lanes];
+        limbs = new long[lanes * Limbs.COUNT];
         limbOffsets = new int[lanes];
         Arrays.setAll(limbOffsets, lane -> lane * Limbs.COUNT);
     }

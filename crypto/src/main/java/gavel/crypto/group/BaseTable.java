@@ -17,11 +17,11 @@ final class BaseTable {
     private static final int T2D = 2 * Y;
     private static final int WINDOW = 3 * Y;
 
-    private final double[] table = new double[WINDOWS * WINDOW];
+    private final long[] table = new long[WINDOWS * WINDOW];
     private final PointBatch halves;
 
     BaseTable(PointBatch point) {
-        double[] powers = powers(new Curve<>(point.fields().forCount(1)), point);
+        long[] powers = powers(new Curve<>(point.fields().forCount(1)), point);
         fill(point.fields().forCount(WINDOWS), powers);
         halves = PointBatch.ofAffine(point.fields(), powers).select(0, WINDOWS / 2);
     }
@@ -32,12 +32,12 @@ final class BaseTable {
     }
 
     /** The point times each scalar, as stored points. Constant time. */
-    <E> double[] multiply(Field<E> field, Digits secrets, int count) {
+    <E> long[] multiply(Field<E> field, Digits secrets, int count) {
         Curve<E> curve = new Curve<>(field);
         Point<E> sum = curve.point();
         Addend<E> addend = curve.addend();
-        double[] digits = new double[curve.lanes];
-        double[] products = new double[count * Curve.POINT];
+        long[] digits = new long[curve.lanes];
+        long[] products = new long[count * Curve.POINT];
         for (int first = 0; first < count; first += curve.lanes) {
             curve.setIdentity(sum);
             for (int window = 0; window < WINDOWS; window++) {
@@ -55,11 +55,11 @@ final class BaseTable {
     }
 
     /** At each position, that position's table times its scalar, which must be public. */
-    static <E> double[] multiplyEach(Field<E> field, List<BaseTable> tables, Digits scalars) {
+    static <E> long[] multiplyEach(Field<E> field, List<BaseTable> tables, Digits scalars) {
         Curve<E> curve = new Curve<>(field);
         Point<E> sum = curve.point();
         Addend<E> addend = curve.addend();
-        double[] products = new double[tables.size() * Curve.POINT];
+        long[] products = new long[tables.size() * Curve.POINT];
         for (int first = 0; first < tables.size(); first += curve.lanes) {
             for (int at = first; at < Math.min(first + curve.lanes, tables.size()); at++) {
                 tables.get(at).fetchEntries(scalars, at, products);
@@ -84,28 +84,28 @@ final class BaseTable {
      * this loop waits for many entries at once, where the additions would wait for each in turn. It writes to the
      * product's place only so that the compiler keeps the reads.
      */
-    private void fetchEntries(Digits scalars, int position, double[] products) {
+    private void fetchEntries(Digits scalars, int position, long[] products) {
         long bits = 0;
         for (int window = 0; window < WINDOWS; window++) {
             int at = window * WINDOW + Math.abs(scalars.digit(position, 4 * window, 4)) * Limbs.COUNT;
             for (int column = X; column < WINDOW; column += Y) {
-                bits ^= Double.doubleToRawLongBits(table[at + column] + table[at + column + Limbs.COUNT - 1]);
+                bits ^= table[at + column] ^ table[at + column + Limbs.COUNT - 1];
             }
         }
-        products[position * Curve.POINT] = (double) bits;
+        products[position * Curve.POINT] = bits;
     }
 
     private <E> void loadEntry(Field<E> field, Addend<E> to, int lane, int window, int digit) {
         int at = window * WINDOW + Math.abs(digit) * Limbs.COUNT;
-        double sign = digit >> 31 | 1;
+        long sign = digit >> 31 | 1;
         field.load(to.minus(), lane, table, at + X, sign);
         field.load(to.plus(), lane, table, at + Y, 1);
         field.load(to.t2d(), lane, table, at + T2D, sign);
     }
 
     /** The point times each power of 16. */
-    private static <E> double[] powers(Curve<E> curve, PointBatch point) {
-        double[] powers = new double[WINDOWS * Curve.POINT];
+    private static <E> long[] powers(Curve<E> curve, PointBatch point) {
+        long[] powers = new long[WINDOWS * Curve.POINT];
         Point<E> power = curve.point();
         curve.load(power, point.stored(), 0);
         for (int window = 0; window < WINDOWS; window++) {
@@ -116,7 +116,7 @@ final class BaseTable {
     }
 
     /** It leaves the powers with z = 1. */
-    private <E> void fill(Field<E> field, double[] powers) {
+    private <E> void fill(Field<E> field, long[] powers) {
         Curve<E> curve = new Curve<>(field);
         Algebra<E> f = new Algebra<>(field);
         Point<E> multiple = curve.point();

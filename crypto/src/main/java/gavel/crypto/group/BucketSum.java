@@ -36,11 +36,11 @@ final class BucketSum<E> {
     private static final int NEGATED_T2D = 3 * Limbs.COUNT;
     private static final int Z = 4 * Limbs.COUNT;
 
-    /** Up to 1.1 MB for each thread, which would otherwise be most of what checking a bid allocates. */
+    /** Up to 0.9 MB for each thread, which would otherwise be most of what checking a bid allocates. */
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     private static final class Scratch {
-        private double[] points = new double[0];
+        private long[] points = new long[0];
         private int[] order = new int[0];
     }
 
@@ -57,7 +57,7 @@ final class BucketSum<E> {
     private final Addend<E> addend;
 
     /** The saved sums, by magnitude and lane, then the slice's addends. */
-    private final double[] points;
+    private final long[] points;
 
     private final int addendsStart;
 
@@ -87,7 +87,7 @@ final class BucketSum<E> {
         addendsStart = lanes * magnitudes * Curve.POINT;
         Scratch scratch = SCRATCH.get();
         if (scratch.points.length < addendsStart + longestSlice * addendSize) {
-            scratch.points = new double[addendsStart + longestSlice * addendSize];
+            scratch.points = new long[addendsStart + longestSlice * addendSize];
         }
         if (scratch.order.length < longestSlice * lanes) {
             scratch.order = new int[longestSlice * lanes];
@@ -101,7 +101,7 @@ final class BucketSum<E> {
     }
 
     /** The sum, as one stored point. */
-    static double[] of(Fields fields, List<Term> terms) {
+    static long[] of(Fields fields, List<Term> terms) {
         List<List<Run>> slices = slices(terms);
         int bits =
                 slices.stream().flatMap(List::stream).mapToInt(Run::bits).max().orElse(1);
@@ -162,7 +162,7 @@ final class BucketSum<E> {
     }
 
     /** Horner's rule. It is one chain of doublings, so it gains nothing from lanes. */
-    private static <E> double[] join(Curve<E> curve, double[] windowSums, int width) {
+    private static <E> long[] join(Curve<E> curve, long[] windowSums, int width) {
         Point<E> sum = curve.point();
         Point<E> next = curve.point();
         Addend<E> addend = curve.addend();
@@ -172,13 +172,13 @@ final class BucketSum<E> {
             curve.prepare(addend, next);
             curve.add(sum, addend, false, window > 0 ? width : 0);
         }
-        double[] result = new double[Curve.POINT];
+        long[] result = new long[Curve.POINT];
         curve.store(sum, result, 0);
         return result;
     }
 
-    private double[] windowSums(List<List<Run>> slices) {
-        double[] sums = new double[windows * Curve.POINT];
+    private long[] windowSums(List<List<Run>> slices) {
+        long[] sums = new long[windows * Curve.POINT];
         curve.setIdentity(total);
         for (int window = 0; window < windows; window += lanes) {
             curve.store(total, sums, window);
@@ -196,7 +196,7 @@ final class BucketSum<E> {
         return sums;
     }
 
-    private void addWindows(List<Run> slice, int firstWindow, double[] sums) {
+    private void addWindows(List<Run> slice, int firstWindow, long[] sums) {
         int count = countReaching(slice, firstWindow * width);
         int steps = 0;
         for (int lane = 0; lane < lanes; lane++) {

@@ -19,7 +19,7 @@ final class Constant {
             new Constant("786c8905cfaffca216c27b91fe01d8409d2f16175a4172be99c8fdaa805d40ea");
 
     private final long[] words = new long[4];
-    private final double[] limbs = new double[Limbs.COUNT];
+    private final long[] limbs = new long[Limbs.COUNT];
 
     private Constant(String hex) {
         BigInteger value = new BigInteger(hex, 16);

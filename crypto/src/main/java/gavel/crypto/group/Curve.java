@@ -12,7 +12,7 @@ import gavel.crypto.field.Limbs;
  * <p>An instance owns scratch registers: it is for one thread.
  */
 final class Curve<E> {
-    /** The doubles in a stored point: X, Y, Z and T, each as {@link Limbs}. */
+    /** The longs in a stored point: X, Y, Z and T, each as {@link Limbs}. */
     static final int POINT = 4 * Limbs.COUNT;
 
     static final int X = 0;
@@ -129,14 +129,14 @@ final class Curve<E> {
     }
 
     /** Loads consecutive stored points from {@code first} on. Lanes past the end repeat the last point. */
-    void load(Point<E> p, double[] points, int first) {
+    void load(Point<E> p, long[] points, int first) {
         for (int lane = 0; lane < lanes; lane++) {
             offsets[lane] = Math.min((first + lane) * POINT, points.length - POINT);
         }
         gather(p, points, offsets, 0);
     }
 
-    void gather(Point<E> p, double[] points, int[] at, int shift) {
+    void gather(Point<E> p, long[] points, int[] at, int shift) {
         field.gather(p.x, points, at, shift + X);
         field.gather(p.y, points, at, shift + Y);
         field.gather(p.z, points, at, shift + Z);
@@ -144,14 +144,14 @@ final class Curve<E> {
     }
 
     /** Stores the lanes as consecutive points from {@code first} on, as far as there is room. */
-    void store(Point<E> p, double[] points, int first) {
+    void store(Point<E> p, long[] points, int first) {
         int count = Math.min(lanes, points.length / POINT - first);
         for (int lane = 0; lane < count; lane++) {
             storeLane(p, lane, points, (first + lane) * POINT);
         }
     }
 
-    void storeLane(Point<E> p, int lane, double[] to, int offset) {
+    void storeLane(Point<E> p, int lane, long[] to, int offset) {
         field.store(p.x, lane, to, offset + X);
         field.store(p.y, lane, to, offset + Y);
         field.store(p.z, lane, to, offset + Z);

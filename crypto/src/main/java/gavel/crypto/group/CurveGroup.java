@@ -71,7 +71,7 @@ final class CurveGroup implements Group {
             throw new IllegalArgumentException("there are no batches to combine");
         }
         int size = batches.getFirst().size();
-        List<double[]> stored = batches.stream()
+        List<long[]> stored = batches.stream()
                 .map(batch -> PointBatch.sized(size, batch).stored())
                 .toList();
         return PointBatch.of(fields, new SparseSum<>(fields.forCount(size)).of(stored, coefficients));

@@ -63,7 +63,7 @@ final class Digits {
     }
 
     /** The 4-bit digits of consecutive scalars, one for each lane. Lanes past the end repeat the last scalar. */
-    void window(int first, int window, double[] lanes) {
+    void window(int first, int window, long[] lanes) {
         for (int lane = 0; lane < lanes.length; lane++) {
             lanes[lane] = digit(Math.min(first + lane, count - 1), 4 * window, 4);
         }

@@ -26,7 +26,7 @@ final class DoublingEncoder<E> {
         invsqrtAMinusD = Constant.INVSQRT_A_MINUS_D.in(field);
     }
 
-    byte[] encode(double[] points) {
+    byte[] encode(long[] points) {
         int count = points.length / Curve.POINT;
         int blocks = Math.ceilDiv(count, curve.lanes);
         E[] productBefore = field.registers(blocks + 1);
@@ -45,7 +45,7 @@ final class DoublingEncoder<E> {
         return packed;
     }
 
-    private Doubled<E> doubled(double[] points, int block) {
+    private Doubled<E> doubled(long[] points, int block) {
         a.recycle();
         curve.load(point, points, block * curve.lanes);
         E zz = a.square(point.z());

@@ -22,8 +22,8 @@ abstract sealed class Encoding<E> permits RistrettoEncoding, EdwardsEncoding {
     abstract void encodeLanes(Point<E> p, byte[] to, int first);
 
     /** The stored points, with the identity for each encoding that it marks as invalid. */
-    final double[] decode(byte[] from, int offset, int stride, int count, BitSet invalid) {
-        double[] points = new double[Math.multiplyExact(count, Curve.POINT)];
+    final long[] decode(byte[] from, int offset, int stride, int count, BitSet invalid) {
+        long[] points = new long[Math.multiplyExact(count, Curve.POINT)];
         Point<E> identity = curve.point();
         curve.setIdentity(identity);
         for (int first = 0; first < count; first += curve.lanes) {
@@ -42,7 +42,7 @@ abstract sealed class Encoding<E> permits RistrettoEncoding, EdwardsEncoding {
         return points;
     }
 
-    final byte[] encode(double[] points) {
+    final byte[] encode(long[] points) {
         int count = points.length / Curve.POINT;
         byte[] packed = new byte[count * Element.SIZE];
         Point<E> p = curve.point();

@@ -12,22 +12,22 @@ import java.util.Objects;
 /** Curve points in the stored form of {@link Curve}. Only the encodings and {@link #identities} are ristretto's. */
 final class PointBatch implements Points {
     private final Fields fields;
-    private final double[] stored;
+    private final long[] stored;
     private final boolean affine;
     private final BitSet invalid;
 
-    private PointBatch(Fields fields, double[] stored, boolean affine, BitSet invalid) {
+    private PointBatch(Fields fields, long[] stored, boolean affine, BitSet invalid) {
         this.fields = fields;
         this.stored = stored;
         this.affine = affine;
         this.invalid = invalid;
     }
 
-    static PointBatch of(Fields fields, double[] stored) {
+    static PointBatch of(Fields fields, long[] stored) {
         return new PointBatch(fields, stored, false, new BitSet(0));
     }
 
-    static PointBatch ofAffine(Fields fields, double[] stored) {
+    static PointBatch ofAffine(Fields fields, long[] stored) {
         return new PointBatch(fields, stored, true, new BitSet(0));
     }
 
@@ -50,7 +50,7 @@ final class PointBatch implements Points {
         for (Points batch : batches) {
             size = Math.addExact(size, batch.size());
         }
-        double[] stored = new double[Math.multiplyExact(size, Curve.POINT)];
+        long[] stored = new long[Math.multiplyExact(size, Curve.POINT)];
         boolean affine = true;
         int at = 0;
         for (Points points : batches) {
@@ -79,7 +79,7 @@ final class PointBatch implements Points {
     }
 
     /** Not a copy: read it only. */
-    double[] stored() {
+    long[] stored() {
         return stored;
     }
 
@@ -88,7 +88,7 @@ final class PointBatch implements Points {
         return affine;
     }
 
-    PointBatch derive(double[] points) {
+    PointBatch derive(long[] points) {
         return of(fields, points);
     }
 
@@ -127,7 +127,7 @@ final class PointBatch implements Points {
 
     @Override
     public PointBatch select(int... positions) {
-        double[] selected = new double[Math.multiplyExact(positions.length, Curve.POINT)];
+        long[] selected = new long[Math.multiplyExact(positions.length, Curve.POINT)];
         for (int i = 0; i < positions.length; i++) {
             int from = Objects.checkIndex(positions[i], size()) * Curve.POINT;
             System.arraycopy(stored, from, selected, i * Curve.POINT, Curve.POINT);
@@ -144,7 +144,7 @@ final class PointBatch implements Points {
     @Override
     public PointBatch slice(int from, int to) {
         Objects.checkFromToIndex(from, to, size());
-        double[] part = to - from == size() ? stored : Arrays.copyOfRange(stored, from * Curve.POINT, to * Curve.POINT);
+        long[] part = to - from == size() ? stored : Arrays.copyOfRange(stored, from * Curve.POINT, to * Curve.POINT);
         return new PointBatch(fields, part, affine, new BitSet(0));
     }
 
@@ -184,7 +184,7 @@ final class PointBatch implements Points {
     }
 
     private <E> PointBatch addOrSubtract(Curve<E> curve, PointBatch other, boolean subtract) {
-        double[] results = new double[stored.length];
+        long[] results = new long[stored.length];
         Point<E> point = curve.point();
         Addend<E> addend = curve.addend();
         for (int first = 0; first < size(); first += curve.lanes) {

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * A batch of decoded elements, immutable and safe to share between threads. A point takes up to 192 bytes, so keep
+ * A batch of decoded elements, immutable and safe to share between threads. A point takes up to 160 bytes, so keep
  * encodings for anything long-lived. Batches in one operation must have one size and come from one {@link Group}.
  */
 public interface Points {

@@ -60,7 +60,7 @@ final class RistrettoEncoding<E> extends Encoding<E> {
     }
 
     /** The RFC's MAP of the 32 bytes at this offset, as one stored point. */
-    double[] map(byte[] from, int offset) {
+    long[] map(byte[] from, int offset) {
         f.recycle();
         E t = f.read(from, offset, 0, 1);
         E minusOne = f.negate(f.one);
@@ -76,13 +76,13 @@ final class RistrettoEncoding<E> extends Encoding<E> {
         E w1 = f.times(n, Constant.SQRT_AD_MINUS_ONE.in(curve.field));
         E w2 = f.minus(f.one, f.square(s));
         E w3 = f.plus(f.one, f.square(s));
-        double[] point = new double[Curve.POINT];
+        long[] point = new long[Curve.POINT];
         curve.store(new Point<>(f.times(w0, w3), f.times(w2, w1), f.times(w1, w3), f.times(w0, w2)), point, 0);
         return point;
     }
 
     /** The points that stand for the identity: the four with xy = 0. */
-    static BitSet identities(double[] points) {
+    static BitSet identities(long[] points) {
         BitSet identities = new BitSet();
         long[] t = new long[4];
         for (int i = 0; i < points.length / Curve.POINT; i++) {

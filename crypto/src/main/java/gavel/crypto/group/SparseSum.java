@@ -12,7 +12,7 @@ import java.util.List;
  * steps, so the scalars can be in non-adjacent form, whose digits are mostly zero and need no table scan.
  */
 final class SparseSum<E> {
-    private record Term<E>(double[] points, List<Addend<E>> oddMultiples, List<Step<E>> steps) {}
+    private record Term<E>(long[] points, List<Addend<E>> oddMultiples, List<Step<E>> steps) {}
 
     /** The multiple to add or subtract for a digit at this bit. */
     private record Step<E>(int bit, Addend<E> multiple, boolean subtract) {}
@@ -27,7 +27,7 @@ final class SparseSum<E> {
         doubled = curve.addend();
     }
 
-    double[] of(List<double[]> batches, List<Scalar> coefficients) {
+    long[] of(List<long[]> batches, List<Scalar> coefficients) {
         List<Term<E>> terms = new ArrayList<>();
         List<Step<E>> steps = new ArrayList<>();
         for (int j = 0; j < batches.size(); j++) {
@@ -35,7 +35,7 @@ final class SparseSum<E> {
             steps.addAll(terms.getLast().steps);
         }
         steps.sort(Comparator.comparingInt(step -> -step.bit));
-        double[] sums = new double[batches.getFirst().length];
+        long[] sums = new long[batches.getFirst().length];
         for (int first = 0; first < sums.length / Curve.POINT; first += curve.lanes) {
             for (Term<E> term : terms) {
                 fill(term, first);
@@ -55,7 +55,7 @@ final class SparseSum<E> {
         }
     }
 
-    private Term<E> term(double[] points, Scalar coefficient) {
+    private Term<E> term(long[] points, Scalar coefficient) {
         Digits scalar = new Digits(List.of(coefficient));
         int bits = scalar.bits();
         // A wider digit saves additions in proportion to the length, and doubles the table.

@@ -11,7 +11,7 @@ final class WindowedProduct<E> {
     private final Field<E> field;
     private final Point<E> point;
     private final Addend<E> addend;
-    private final double[] digits;
+    private final long[] digits;
 
     // The multiples 0 to 8 of a point, by coordinate. Negating one flips just x and t2d.
     private final E[] x;
@@ -24,7 +24,7 @@ final class WindowedProduct<E> {
         curve = new Curve<>(field);
         point = curve.point();
         addend = curve.addend();
-        digits = new double[curve.lanes];
+        digits = new long[curve.lanes];
         x = field.registers(Field.TABLE_ENTRIES);
         y = field.registers(Field.TABLE_ENTRIES);
         z = field.registers(Field.TABLE_ENTRIES);
@@ -34,8 +34,8 @@ final class WindowedProduct<E> {
     }
 
     /** Stored points, times a scalar for each or one for all. */
-    double[] of(double[] points, Digits scalars) {
-        double[] products = new double[points.length];
+    long[] of(long[] points, Digits scalars) {
+        long[] products = new long[points.length];
         for (int first = 0; first < points.length / Curve.POINT; first += curve.lanes) {
             curve.load(point, points, first);
             enterMultiples();

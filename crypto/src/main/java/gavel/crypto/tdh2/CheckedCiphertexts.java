@@ -18,7 +18,7 @@ public final class CheckedCiphertexts {
     private final BitSet valid;
     private final Elements u;
 
-    /** Weak, because a decoded point takes six times the memory. The share usually follows before any collection. */
+    /** Weak, because a decoded point takes five times the memory. The share usually follows before any collection. */
     private volatile WeakReference<Points> decoded;
 
     CheckedCiphertexts(ThresholdKey key, int count, BitSet valid, Elements u, Points points) {

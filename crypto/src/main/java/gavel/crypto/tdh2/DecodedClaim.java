@@ -4,7 +4,7 @@ import gavel.crypto.group.Points;
 import java.util.random.RandomGenerator;
 
 /**
- * A claim and its ciphertexts as points, so that both sums over them need one decoding. It takes 400 bytes a
+ * A claim and its ciphertexts as points, so that both sums over them need one decoding. It takes 320 bytes a
  * ciphertext, and is not for keeping.
  */
 public final class DecodedClaim {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Verified elements W = (x + z)u, made ready for the moment when z is known. It keeps W decoded, and u times 1, 2^64,
- * 2^128 and 2^192. That takes three quarters of the doublings out of K = W - zu, for 960 bytes a ciphertext.
+ * 2^128 and 2^192. That takes three quarters of the doublings out of K = W - zu, for 800 bytes a ciphertext.
  */
 public final class Unblinding {
     private static final int WORDS = 4;

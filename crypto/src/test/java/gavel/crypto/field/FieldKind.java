@@ -15,7 +15,7 @@ public enum FieldKind {
     ALTERNATING;
 
     private static final Fields ON_LONGS = _ -> LongField.INSTANCE;
-    private static final Fields ON_VECTORS = VectorField::new;
+    private static final Fields ON_VECTORS = Warmer::vectorField;
 
     public Fields fields() {
         if (this == LONGS) {

@@ -14,17 +14,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rules in {@link VectorField}'s comment. Breaking one gives right answers, but can be hundreds of times slower. */
+/** The rules in {@link Warmer}'s comment. Breaking one gives right answers, but can be hundreds of times slower. */
 class VectorShapeTest {
     private static final int C2_INLINING_LIMIT_BYTES = 325;
 
     @ParameterizedTest
-    @ValueSource(strings = {"VectorProducts.class", "VectorSums.class"})
+    @ValueSource(strings = {"WideProducts.class", "WideSums.class", "NarrowProducts.class", "NarrowSums.class"})
     void eachRoutineIsCompiledOnItsOwn(String file) throws IOException {
         List<MethodModel> routines;
-        try (InputStream in = VectorField.class.getResourceAsStream(file)) {
+        try (InputStream in = Warmer.class.getResourceAsStream(file)) {
             routines = ClassFile.of().parse(in.readAllBytes()).methods().stream()
-                    .filter(method -> !method.methodName().equalsString("<init>"))
+                    .filter(method -> !method.methodName().stringValue().startsWith("<"))
                     .toList();
         }
         assertThat(routines).isNotEmpty().allSatisfy(routine -> {
@@ -41,7 +41,7 @@ class VectorShapeTest {
     @Test
     void onceWarmBatchesUseVectorsAndSingleOperationsDoNot() {
         FieldKind.awaitVectors();
-        assertThat(Fields.fastest().forCount(100)).isInstanceOf(VectorField.class);
+        assertThat(Fields.fastest().forCount(100)).isInstanceOfAny(WideField.class, NarrowField.class);
         assertThat(Fields.fastest().forCount(1)).isSameAs(LongField.INSTANCE);
     }
 }

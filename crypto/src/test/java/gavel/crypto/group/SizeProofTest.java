@@ -58,7 +58,7 @@ class SizeProofTest {
                 .isEqualTo(9);
     }
 
-    private static void assertSizeOne(double[] stored) {
+    private static void assertSizeOne(long[] stored) {
         assertThat(IntStream.range(0, stored.length / Limbs.COUNT).map(i -> SizeField.size(stored, i * Limbs.COUNT)))
                 .allMatch(size -> size <= 1);
     }
@@ -66,9 +66,9 @@ class SizeProofTest {
     private static final class SizeField implements Field<int[]> {
         private int largestProduct;
 
-        /** A stored size is marked by a NaN. Anything else is a real number from Limbs, of size 1. */
-        static int size(double[] stored, int offset) {
-            return Double.isNaN(stored[offset]) ? (int) stored[offset + 1] : 1;
+        /** A stored size is marked by the least long. Anything else is a real number from Limbs, of size 1. */
+        static int size(long[] stored, int offset) {
+            return stored[offset] == Long.MIN_VALUE ? (int) stored[offset + 1] : 1;
         }
 
         @Override
@@ -119,29 +119,29 @@ class SizeProofTest {
         }
 
         @Override
-        public void gather(int[] result, double[] from, int[] offsets, int shift) {
+        public void gather(int[] result, long[] from, int[] offsets, int shift) {
             result[0] = size(from, offsets[0] + shift);
         }
 
         @Override
-        public void load(int[] result, int lane, double[] from, int offset, double sign) {
+        public void load(int[] result, int lane, long[] from, int offset, long sign) {
             result[0] = size(from, offset);
         }
 
         @Override
-        public void store(int[] a, int lane, double[] to, int offset) {
-            // The long field stores even a zero at size 1.
-            to[offset] = Double.NaN;
+        public void store(int[] a, int lane, long[] to, int offset) {
+            // The narrow field stores even a zero at size 1.
+            to[offset] = Long.MIN_VALUE;
             to[offset + 1] = Math.max(1, a[0]);
         }
 
         @Override
-        public void lookUp(int[] result, int[][] table, double[] digits, Parity parity) {
+        public void lookUp(int[] result, int[][] table, long[] digits, Parity parity) {
             result[0] = Stream.of(table).mapToInt(entry -> entry[0]).max().orElseThrow();
         }
 
         @Override
-        public void lookUpStored(int[] result, double[] table, int offset, double[] digits, Parity parity) {
+        public void lookUpStored(int[] result, long[] table, int offset, long[] digits, Parity parity) {
             result[0] = IntStream.range(0, TABLE_ENTRIES)
                     .map(entry -> size(table, offset + entry * Limbs.COUNT))
                     .max()

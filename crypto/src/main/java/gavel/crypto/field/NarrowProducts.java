@@ -1,15 +1,15 @@
 package gavel.crypto.field;
 
-import static gavel.crypto.field.VectorField.LANES;
-import static gavel.crypto.field.VectorField.SPECIES;
+import static gavel.crypto.field.NarrowField.LANES;
+import static gavel.crypto.field.NarrowField.SPECIES;
 import static jdk.incubator.vector.DoubleVector.broadcast;
 import static jdk.incubator.vector.DoubleVector.fromArray;
 
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exact products of {@link Limbs}, one vector of lanes at a time. The routines are written out in full for the reasons
- * in {@link VectorField}.
+ * Exact products of {@link NarrowField}'s limbs, one vector of lanes at a time. The routines are written out in full for the reasons
+ * in {@link Warmer}.
  *
  * <p>Column k sums the products of limbs i and j with i + j = k modulo 6. Its running sum starts at ROUND_k, whose last
  * bit is worth 2^e[k+1], so a fused multiply-add from h to g adds just the product's high part. A second one, of the
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * spares storing the product and loading it again, which was a fifth of a doubling. The branches come last, because
  * C2 allocates any vector that is still needed where two of them meet.
  */
-final class VectorProducts {
+final class NarrowProducts {
     /** Products past the top limb wrap round, because 2^255 = 19. */
     private static final double WRAP = 19 * 0x1p-255;
 
@@ -33,7 +33,7 @@ final class VectorProducts {
     private static final double ROUND_4 = 0x1.8p265;
     private static final double ROUND_5 = 0x1.8p307;
 
-    private VectorProducts() {}
+    private NarrowProducts() {}
 
     static void multiply(
             double[] result,

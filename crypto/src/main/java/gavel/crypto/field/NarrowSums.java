@@ -1,16 +1,17 @@
 package gavel.crypto.field;
 
-import static gavel.crypto.field.VectorField.LANES;
-import static gavel.crypto.field.VectorField.SPECIES;
+import static gavel.crypto.field.NarrowField.LANES;
+import static gavel.crypto.field.NarrowField.LIMBS;
+import static gavel.crypto.field.NarrowField.SPECIES;
 import static jdk.incubator.vector.DoubleVector.broadcast;
 import static jdk.incubator.vector.DoubleVector.fromArray;
 
 /**
- * Sums of {@link Limbs}, one vector of lanes at a time. A look-up is a sum too: of every entry, times 0, 1 or -1. The
- * routines are written out in full for the reasons in {@link VectorField}.
+ * Sums of {@link NarrowField}'s limbs, one vector of lanes at a time. A look-up is a sum too: of every entry, times 0, 1 or -1. The
+ * routines are written out in full for the reasons in {@link Warmer}.
  */
-final class VectorSums {
-    private VectorSums() {}
+final class NarrowSums {
+    private NarrowSums() {}
 
     static void plusMinus(double[] sum, double[] difference, double[] c, double k, double[] a, int lane) {
         var factor = broadcast(SPECIES, k);
@@ -54,7 +55,7 @@ final class VectorSums {
         var w6 = zero.blend(sign, magnitude.eq(6.0));
         var w7 = zero.blend(sign, magnitude.eq(7.0));
         var w8 = zero.blend(sign, magnitude.eq(8.0));
-        for (int limb = 0; limb < Limbs.COUNT; limb++) {
+        for (int limb = 0; limb < LIMBS; limb++) {
             int at = lane + limb * LANES;
             var sum = fromArray(SPECIES, table[0], at).mul(w0);
             sum = fromArray(SPECIES, table[1], at).fma(w1, sum);
@@ -69,7 +70,7 @@ final class VectorSums {
         }
     }
 
-    static void lookUpStored(double[] result, double[] table, int offset, double[] digits, double parity, int lane) {
+    static void lookUpStored(double[] result, double[] table, double[] digits, double parity, int lane) {
         var digit = fromArray(SPECIES, digits, lane);
         var magnitude = digit.abs();
         var zero = broadcast(SPECIES, 0.0);
@@ -83,17 +84,16 @@ final class VectorSums {
         var w6 = zero.blend(sign, magnitude.eq(6.0));
         var w7 = zero.blend(sign, magnitude.eq(7.0));
         var w8 = zero.blend(sign, magnitude.eq(8.0));
-        for (int limb = 0; limb < Limbs.COUNT; limb++) {
-            int at = offset + limb;
-            var sum = broadcast(SPECIES, table[at]).mul(w0);
-            sum = broadcast(SPECIES, table[at + Limbs.COUNT]).fma(w1, sum);
-            sum = broadcast(SPECIES, table[at + 2 * Limbs.COUNT]).fma(w2, sum);
-            sum = broadcast(SPECIES, table[at + 3 * Limbs.COUNT]).fma(w3, sum);
-            sum = broadcast(SPECIES, table[at + 4 * Limbs.COUNT]).fma(w4, sum);
-            sum = broadcast(SPECIES, table[at + 5 * Limbs.COUNT]).fma(w5, sum);
-            sum = broadcast(SPECIES, table[at + 6 * Limbs.COUNT]).fma(w6, sum);
-            sum = broadcast(SPECIES, table[at + 7 * Limbs.COUNT]).fma(w7, sum);
-            sum = broadcast(SPECIES, table[at + 8 * Limbs.COUNT]).fma(w8, sum);
+        for (int limb = 0; limb < LIMBS; limb++) {
+            var sum = broadcast(SPECIES, table[limb]).mul(w0);
+            sum = broadcast(SPECIES, table[limb + LIMBS]).fma(w1, sum);
+            sum = broadcast(SPECIES, table[limb + 2 * LIMBS]).fma(w2, sum);
+            sum = broadcast(SPECIES, table[limb + 3 * LIMBS]).fma(w3, sum);
+            sum = broadcast(SPECIES, table[limb + 4 * LIMBS]).fma(w4, sum);
+            sum = broadcast(SPECIES, table[limb + 5 * LIMBS]).fma(w5, sum);
+            sum = broadcast(SPECIES, table[limb + 6 * LIMBS]).fma(w6, sum);
+            sum = broadcast(SPECIES, table[limb + 7 * LIMBS]).fma(w7, sum);
+            sum = broadcast(SPECIES, table[limb + 8 * LIMBS]).fma(w8, sum);
             sum.intoArray(result, lane + limb * LANES);
         }
     }
