@@ -61,6 +61,21 @@ public interface Field<E> {
     /** Writes one lane as {@link Limbs}. */
     void store(E a, int lane, long[] to, int offset);
 
+    /** The longs that {@link #spill} writes. */
+    default int spillSize() {
+        return Limbs.COUNT;
+    }
+
+    /** Like {@link #store}, in a form that only this kind of field can read. It needs no converting. */
+    default void spill(E a, int lane, long[] to, int offset) {
+        store(a, lane, to, offset);
+    }
+
+    /** Like {@link #gather}, for what {@link #spill} wrote. */
+    default void gatherSpilled(E result, long[] from, int[] offsets, int shift) {
+        gather(result, from, offsets, shift);
+    }
+
     /** Sets each lane to that lane of the entry that its digit, from -8 to 8, selects. It reads every entry. */
     void lookUp(E result, E[] table, long[] digits, Parity parity);
 

@@ -106,6 +106,28 @@ final class NarrowField implements Field<double[]> {
     }
 
     @Override
+    public int spillSize() {
+        return LIMBS;
+    }
+
+    @Override
+    public void spill(double[] a, int lane, long[] to, int offset) {
+        for (int limb = 0; limb < LIMBS; limb++) {
+            to[offset + limb] = Double.doubleToRawLongBits(a[lane + limb * LANES]);
+        }
+    }
+
+    @Override
+    public void gatherSpilled(double[] result, long[] from, int[] offsets, int shift) {
+        for (int lane = 0; lane < lanes; lane++) {
+            int at = offsets[lane] + shift;
+            for (int limb = 0; limb < LIMBS; limb++) {
+                result[lane + limb * LANES] = Double.longBitsToDouble(from[at + limb]);
+            }
+        }
+    }
+
+    @Override
     public void lookUp(double[] result, double[][] table, long[] digits, Parity parity) {
         double[] converted = convert(digits);
         for (int lane = 0; lane < lanes; lane += WIDTH) {

@@ -2,7 +2,6 @@ package gavel.crypto.group;
 
 import gavel.crypto.field.Field;
 import gavel.crypto.field.Fields;
-import gavel.crypto.field.Limbs;
 import gavel.crypto.group.Curve.Addend;
 import gavel.crypto.group.Curve.Point;
 import java.util.ArrayList;
@@ -29,12 +28,12 @@ final class BucketSum<E> {
     /** Longer sums go in slices, so that the addends stay in the second-level cache. */
     private static final int SLICE = 2200;
 
-    // A stored addend. Its negative has the two sums swapped, and the second t2d.
+    // The numbers of a spilled addend, in order. Its negative has the two sums swapped, and the second t2d.
     private static final int PLUS = 0;
-    private static final int MINUS = Limbs.COUNT;
-    private static final int T2D = 2 * Limbs.COUNT;
-    private static final int NEGATED_T2D = 3 * Limbs.COUNT;
-    private static final int Z = 4 * Limbs.COUNT;
+    private static final int MINUS = 1;
+    private static final int T2D = 2;
+    private static final int NEGATED_T2D = 3;
+    private static final int Z = 4;
 
     /** Up to 0.9 MB for each thread, which would otherwise be most of what checking a bid allocates. */
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -51,6 +50,7 @@ final class BucketSum<E> {
     private final int windows;
     private final int magnitudes;
     private final boolean affine;
+    private final int numberSize;
     private final int addendSize;
     private final Point<E> running;
     private final Point<E> total;
@@ -79,7 +79,8 @@ final class BucketSum<E> {
         windows = Math.ceilDiv(bits, width);
         magnitudes = 1 << (width - 1);
         affine = slices.stream().flatMap(List::stream).allMatch(run -> run.term.points.isAffine());
-        addendSize = affine ? Z : Z + Limbs.COUNT;
+        numberSize = field.spillSize();
+        addendSize = (affine ? Z : Z + 1) * numberSize;
         running = curve.point();
         total = curve.point();
         addend = curve.addend();
@@ -218,12 +219,12 @@ final class BucketSum<E> {
             curve.negate(negatedT2d, addend.t2d());
             for (int lane = 0; lane < Math.min(lanes, run.count - done); lane++) {
                 int at = addendsStart + (place + done + lane) * addendSize;
-                field.store(addend.plus(), lane, points, at + PLUS);
-                field.store(addend.minus(), lane, points, at + MINUS);
-                field.store(addend.t2d(), lane, points, at + T2D);
-                field.store(negatedT2d, lane, points, at + NEGATED_T2D);
+                field.spill(addend.plus(), lane, points, at + PLUS * numberSize);
+                field.spill(addend.minus(), lane, points, at + MINUS * numberSize);
+                field.spill(addend.t2d(), lane, points, at + T2D * numberSize);
+                field.spill(negatedT2d, lane, points, at + NEGATED_T2D * numberSize);
                 if (!affine) {
-                    field.store(addend.z(), lane, points, at + Z);
+                    field.spill(addend.z(), lane, points, at + Z * numberSize);
                 }
             }
         }
@@ -288,19 +289,19 @@ final class BucketSum<E> {
         for (int lane = 0; lane < lanes; lane++) {
             int entry = order[step * lanes + lane];
             int at = addendsStart + (entry >> 1) * addendSize;
-            int swap = (entry & 1) * Limbs.COUNT;
+            int swap = (entry & 1) * numberSize;
             offsets[lane] = at + swap;
             minusOffsets[lane] = at - swap;
         }
-        field.gather(addend.t2d(), points, offsets, T2D);
-        field.gather(addend.minus(), points, minusOffsets, MINUS);
-        field.gather(addend.plus(), points, offsets, PLUS);
+        field.gatherSpilled(addend.t2d(), points, offsets, T2D * numberSize);
+        field.gatherSpilled(addend.minus(), points, minusOffsets, MINUS * numberSize);
+        field.gatherSpilled(addend.plus(), points, offsets, PLUS * numberSize);
         if (affine) {
             curve.addAffine(running, addend);
         } else {
             // Halfway between the two offsets is the addend's own.
             Arrays.setAll(offsets, lane -> (offsets[lane] + minusOffsets[lane]) / 2);
-            field.gather(addend.z(), points, offsets, Z);
+            field.gatherSpilled(addend.z(), points, offsets, Z * numberSize);
             curve.add(running, addend);
         }
     }
