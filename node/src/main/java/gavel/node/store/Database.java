@@ -338,6 +338,8 @@ public final class Database implements AutoCloseable {
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(2 << 10)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
+                // A restart scans the batches, and without the kernel's read-ahead it waits for the disk once for each.
+                .setAdviseRandomOnOpen(false)
                 .setWriteBufferSize(16 << 20)
                 .setMaxWriteBufferNumber(8)
                 .setLevel0FileNumCompactionTrigger(8)
