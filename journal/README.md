@@ -19,6 +19,7 @@ entry names only the commit that made a change, its parent has the design that l
 | [Slots and lanes](slots-and-lanes.md) | a slot is the bid's hash, and each validator has its own chain of batches |
 | [Lanes, or the leader's log](lanes-or-log.md) | lanes stay: a leader is quicker, but its death shuts everyone out |
 | [Ticks](ticks.md) | one message and one sync carry a batch, votes and acks, and the network sets the pace |
+| [Shorter ticks at the peak](shorter-ticks.md) | traces of every tick, later aims, and what was taken off the critical path |
 | [Room](room.md) | a shard has one limit, shared out between validators and accounts |
 | [Revisions](revisions.md) | a bid's changes are numbered, so that the latest stands |
 | [The control log](control-log.md) | our own agreement, with locks, because it must run on 14 of 21 |

@@ -113,4 +113,4 @@ one run each. *Queued* is the median from a bid's arrival to its batch, in the l
 - The first whole day with the new client collapsed: 50,587 bids missed, and a rush wait of 3,957 ms. Copies were cheap for disks, as designed, but
   not in packets. Its timers were set for an 80 ms receipt, so at the peak nearly every bid sent two copies ([the client's policy](client-policy.md)).
 
-[The review](tick-review.md) lists the holes that an independent reader found, and [room](room.md) has the limits.
+[Shorter ticks](shorter-ticks.md) has the later work on the peak. [The review](tick-review.md) lists the holes that an independent reader found, and [room](room.md) has the limits.
