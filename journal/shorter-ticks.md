@@ -17,8 +17,8 @@ The roofline of a tick there is 10.5 ms of network and a sync of 1.2. A receipt 
 | Entries missed their tick | a worker's check of 14 entries took 1 ms of CPU, but 3 ms at the median and 9 at the 90th percentile from start to return | the core checks the last few itself, during the sync |
 | A batch that missed a tick lost two | its stamp missed its aim, so it waited for its record | later aims follow the first at steps of 16 ms |
 | The whole cluster slowed together, once a second | ticks of 40 to 56 ms for 250 ms, with 7 to 17 ms between gathering and the tick at most validators | checked batches were filed 8,192 entries at a time. They now go in slices of 256 |
-| Copies were dear for the core | a sixth of its time at the peak went on acks for other lanes' batches | those ballots are verified together on a worker |
-| The store's flushes took 7% of a core at the peak | nine tenths of it was the kernel clearing pages that the virtual machine had never touched | tables are written past the page cache |
+| Copies were dear for the core | an eighth of its time at the peak went on acks for other lanes' batches | those ballots are verified together on a worker |
+| The store's flushes took 7% of a core at the peak | four fifths of it was the kernel clearing pages that the virtual machine had never touched | tables are written past the page cache |
 
 ## What each step gained
 
@@ -59,7 +59,7 @@ allow for the machines' speeds.
 | ZGC | 5 | 5.8 to 12 | 0 | 74 to 88 (121 to 163) | 3.3 to 3.5 |
 | generational Shenandoah | 5 | 12 to 14 | 0.1 | 75 to 80 (114 to 126) | 3.5 to 3.6 |
 
-Pauses are not what makes the tail, so the dearer collectors buy nothing. One thread for the links took 0.28 of share work's time and two took 0.33, with receipts
+Pauses are not what makes the tail, so the dearer collectors buy nothing. One thread for the links took 0.27 of share work's time and two took 0.33, with receipts
 about 2 ms later, which is within the noise. One stays, and 2e88dd4 has two.
 
 ## Wrong guesses
