@@ -1,5 +1,11 @@
 package gavel.node.host;
 
+import java.lang.foreign.MemoryLayout;
+import java.util.Collections;
+import java.util.Objects;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.File;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -7,20 +13,44 @@ import java.lang.foreign.Linker;
 
 /** Lowers one thread's share of the processor. Thread.setPriority does nothing on Linux. */
 public final class Niceness {
+    private static final int PRIO_PROCESS = 0;
+
     private Niceness() {}
 
     /** Only Linux keeps a niceness for each thread, so elsewhere this does nothing. */
     public static void raise(int steps) {
-        if (steps == 0 || !System.getProperty("os.name").equals("Linux")) {
-            return;
+        if (steps != 0 && isLinux()) {
+            call("nice", steps);
         }
+    }
+
+    /** Sets it for threads that the JVM runs itself, by the start of their names. One that ends meanwhile is passed over. */
+    public static void setFor(String name, int niceness) {
+        File[] threads = isLinux() ? new File("/proc/self/task").listFiles() : null;
+        for (File thread : Objects.requireNonNullElse(threads, new File[0])) {
+            try {
+                if (Files.readString(thread.toPath().resolve("comm")).startsWith(name)) {
+                    call("setpriority", PRIO_PROCESS, Integer.parseInt(thread.getName()), niceness);
+                }
+            } catch (IOException _) {
+                // It has ended.
+            }
+        }
+    }
+
+    private static boolean isLinux() {
+        return System.getProperty("os.name").equals("Linux");
+    }
+
+    private static void call(String function, Object... ints) {
         Linker linker = Linker.nativeLinker();
+        MemoryLayout[] layouts = Collections.nCopies(ints.length, JAVA_INT).toArray(MemoryLayout[]::new);
         try {
-            var _ = (int) linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-                    .invokeExact(steps);
+            var _ = linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_INT, layouts))
+                    .invokeWithArguments(ints);
         } catch (Throwable e) {
-            throw new IllegalStateException("nice(2) could not be called", e);
+            throw new IllegalStateException(function + "(2) could not be called", e);
         }
     }
 }
