@@ -99,3 +99,27 @@ slow validators was not run again.
 then looks again, and it ends every poll after 4 s anyway. The client had an unbounded wait. It renewed a poll of one validator only when the last had ended, and an unanswered
 one ended only with its connection: after 15 to 30 s, or never while other requests on it were answered. It is now renewed after 4.6 s.
 Nothing that we found loses a poll in the first place, so this may not be what happened in that run.
+
+## Receipts with the reports
+
+With ticks, every batch of the last three ticks waited for its receipts until the cut was in the log. That was 330 ms after the close on four
+cores, 970 ms on four shards of one core, and grew with any trouble that the log's leader had.
+
+An ack promises only that the process's report will hold the batch. So a process can ack all that is in its report, as it makes it. The
+stamp is the last instant before the close, which every report allows and no later bid can follow, since a quorum has sealed. For that to
+cover the last batches, the report first waits half of a usual wait for the votes that were on their way.
+
+| in [the simulator](shard-tree.md), bids answered after the close | median wait, ms | longest | close entry | result |
+| --- | --- | --- | --- | --- |
+| 1 shard, before | 71 | 131 | 70 | 288 |
+| 1 shard, at ad72f1f | 85 | 110 | 99 | 312 |
+| 4 shards, before | 108 | 188 | 115 | 443 |
+| 4 shards, at ad72f1f | 77 | 115 | 129 | 469 |
+| 40 shards, before | 166 | 199 | 108 | 442 |
+
+The price is that wait, about 25 ms of the results, and 80 ms on one core. The simulator's log is never slow, so it shows the least of the gain.
+
+- Only a boot that was open before the close does this. A later one may hold more than its earlier report, which still counts for a cut.
+- A message that says "those were my last votes" would end the wait sooner and allow for skewed clocks. It is 20 more packets for each
+  process in its fullest moment, and was not built.
+- The acks after the cut stay, for a batch that too few saw certified in time.
