@@ -81,6 +81,20 @@ A warm validator still compiles for 3 to 4 s in a day, however small the day is.
 
 What the compiler saves, the slower code spends. None of these was committed.
 
+### Once the process is warm
+
+On one-core machines the optimising compiler still took 11 to 14% of the core for as long as the opening lasted, where the opening itself got 18 to 29%.
+It ran at the core thread's priority, and mostly compiled code that runs once a day. So the warm-up ends by giving it a niceness of 12. One run each, on
+different sets of 21 machines, with 375,000 bids:
+
+| | compiler and opening after the close, % of the core | median wait | close entry | results |
+| --- | --- | --- | --- | --- |
+| before | 11 and 29 | 167 ms | 442 ms | 8.1 s |
+| after | 6 and 39 | 135 ms | 271 ms | 5.5 s |
+
+The second set lost less to its neighbours during the day, so the change is not all of the difference. The JVM's own flag for this acts from the start, when the warm-up needs the
+compiler first, and on the quick compiler too.
+
 ## The incubator warning
 
 `--add-modules=jdk.incubator.vector` prints a warning on every command, and no flag turns it off. Filtering standard error
