@@ -101,8 +101,10 @@ public final class Delivery {
                         nowNs - sentNs,
                         typical && first && !parcels.open().isEmpty());
             } else {
-                long trustedNs = Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs());
-                receiptDueNs = startNs + Math.max(Math.max(trustedNs, routes.excusedNs()), receiptDueNs - startNs);
+                // Each buys the time until the next. After the last, the client's own experience counts too.
+                long trustedNs = nowNs - startNs + 2 * routes.noticeNs();
+                long allowedNs = trustedNs < routes.trustNs() ? trustedNs : Math.max(routes.trustNs(), routes.receiptNs());
+                receiptDueNs = startNs + Math.max(allowedNs, receiptDueNs - startNs);
             }
         }
 
@@ -202,7 +204,7 @@ public final class Delivery {
         }
         noticed = false;
         seeking = false;
-        receiptDueNs = nowNs + extraNs + grown(routes.receiptNs(), 1);
+        receiptDueNs = nowNs + extraNs + grown(routes.wordNs(), 1);
         whenLate(extraNs + grown(routes.noticeNs(), 4), true);
         return true;
     }
@@ -246,7 +248,7 @@ public final class Delivery {
 
     private void seek() {
         if (!send(1, 0, route -> route.isHeardSince(startNs))) {
-            whenLate(grown(noticed ? routes.receiptNs() : routes.pongNs(), noticed ? 1 : 4), true);
+            whenLate(grown(noticed ? routes.wordNs() : routes.pongNs(), noticed ? 1 : 4), true);
             routes.seekLife(asked());
             if (!seeking) {
                 seeking = true;

@@ -29,8 +29,8 @@ public final class Routes {
     private final Patience notice = new Patience(1.25);
     private final Patience receipt = new Patience(RECEIPT_ROUND_TRIPS);
 
-    /** Of the receipts that were slow and had further notices. Any other bid is late when those fail to come. */
-    private final Patience excused = new Patience(RECEIPT_ROUND_TRIPS);
+    /** For a receipt with no further notice before it. A slow cluster sends those, and so leaves this low. */
+    private final Patience word = new Patience(RECEIPT_ROUND_TRIPS);
 
     private long roundTripNs = FIRST_ROUND_TRIP_NS;
 
@@ -120,15 +120,15 @@ public final class Routes {
     long worthLeavingNs() {
         long nowNs = transport.monotonicNs();
         boolean hasChoice = count(route -> route.isOpen() && !route.isSilent(nowNs)) > 1;
-        return hasChoice ? Math.max(receiptNs(), excusedNs()) - roundTripNs : 0;
-    }
-
-    long excusedNs() {
-        return excused.ns(roundTripNs, transport.monotonicNs());
+        return hasChoice ? receiptNs() - roundTripNs : 0;
     }
 
     long receiptNs() {
         return receipt.ns(roundTripNs, transport.monotonicNs());
+    }
+
+    long wordNs() {
+        return word.ns(roundTripNs, transport.monotonicNs());
     }
 
     /** The median over the validators, which no few of them can move. */
@@ -214,7 +214,10 @@ public final class Routes {
             route.blame(Grade.SLOW, transport.monotonicNs());
         }
         if (late || !wasCopy) {
-            (wasExcused ? excused : receipt).took(waitNs, transport.monotonicNs());
+            receipt.took(waitNs, transport.monotonicNs());
+            if (!wasExcused) {
+                word.took(waitNs, transport.monotonicNs());
+            }
         }
     }
 
@@ -226,6 +229,7 @@ public final class Routes {
     /**
      * Looks for a live validator outside {@code except}. All of a client's bids share the pings, and one handshake at a
      * time. It dials only once no connection is left to hope for, as when a NAT has forgotten them.
+     * If it has one to everyone, it replaces the least used.
      */
     void seekLife(ValidatorSet except) {
         long nowNs = transport.monotonicNs();
@@ -235,7 +239,7 @@ public final class Routes {
             }
         }
         if (count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
-            if (count(route -> route.isSilent(nowNs)) > expendable()) {
+            if (count(route -> !route.isLinked() && !except.has(route.validator)) == 0) {
                 best(except, Route::isOpen).ifPresent(route -> hangUp(route, Grade.GOOD));
             }
             best(except, route -> !route.isLinked()).ifPresent(route -> use(route.validator));
