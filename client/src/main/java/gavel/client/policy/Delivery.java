@@ -101,9 +101,10 @@ public final class Delivery {
                         nowNs - sentNs,
                         typical && first && !parcels.open().isEmpty());
             } else {
-                // Each buys the time until the next. After the last, the client's own experience counts too.
-                long trustedNs = nowNs - startNs + 2 * routes.noticeNs();
-                long allowedNs = trustedNs < routes.trustNs() ? trustedNs : Math.max(routes.trustNs(), routes.receiptNs());
+                // The second buys only the time until the third, since its sender may be about to die.
+                long allowedNs = notices == 2
+                        ? Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs())
+                        : Math.max(routes.trustNs(), routes.receiptNs());
                 receiptDueNs = startNs + Math.max(allowedNs, receiptDueNs - startNs);
             }
         }
@@ -233,8 +234,7 @@ public final class Delivery {
         tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
         long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
-        boolean excused =
-                flying.stream().anyMatch(attempt -> attempt.notices > 1) && nowNs - startNs >= routes.trustNs();
+        boolean excused = flying.stream().anyMatch(attempt -> attempt.notices > 2);
         if (holders > 0 && untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS / 2, this::sendOne);

@@ -16,7 +16,7 @@ public final class Request {
     private static final int RETRY_AFTER_MS = 100;
 
     /** Most requests are answered by the first. A client 20 ms away has each before it would send copies. */
-    private static final int[] NOTICES_AT_MS = {80, 130, 180};
+    private static final int[] NOTICES_AT_MS = {80, 130};
 
     /** One entry's place in a request. It is answered exactly once. */
     record Seat(Request request, int index) {

@@ -22,11 +22,10 @@ record Sitting(Supplier<Set<String>> lies) {
             return true;
         }
         if (told.contains(WITH_NOTICE)) {
+            // Three buy the longest wait that a client allows.
             request.notice();
-            // These buy the longest wait that a client allows.
-            for (long delayMs = 100; delayMs <= 200; delayMs += 50) {
-                var _ = request.after(delayMs, request::notice);
-            }
+            request.notice();
+            request.notice();
         }
         return false;
     }

@@ -27,7 +27,7 @@ class ClientPolicyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 4})
+    @ValueSource(ints = {0, 1, 3})
     void sixThatSitOnBidsHoldNoneForLong(int notices) {
         Rush rush = run(-2_000, it -> it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, notices)));
 

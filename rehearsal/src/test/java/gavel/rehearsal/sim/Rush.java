@@ -226,7 +226,7 @@ final class Rush implements SimulatedClient.Front {
     public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
         Validator validator = door.validator().orElseThrow();
         if (sitters.containsKey(door)) {
-            IntStream.range(0, sitters.get(door)).forEach(i -> agenda.after(i * 70L * MS, sender.notice()));
+            IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
         } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
             reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
         } else {
