@@ -259,7 +259,8 @@ final class Receipts {
         if (own != null) {
             ownWaitNs.add(self.host().monotonicNs() - wait.sinceNs);
             own.onReceipt().run();
-            // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between stamps.
+            // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between
+            // stamps.
             long soonNs = self.host().monotonicNs() + usualNs() / 2;
             ownWaits.stream()
                     .takeWhile(earlier -> earlier.batch.number() < wait.batch.number())
