@@ -274,6 +274,9 @@ final class Receipts {
         boolean cutOff = isCutOff();
         // A stall of the whole cluster lengthens this too, so that copies do not feed it.
         long patienceNs = Math.max(usualNs(), ownAgeNs()) * 3 / 2;
+        // Peers whose clocks differ may ack different stamps and fall silent. They are asked before that looks like a
+        // cut-off.
+        boolean quiet = self.liveness().heardWithin(usualNs()) < self.cluster().quorum();
         List<LaneMessage.Height> unacked = new ArrayList<>();
         for (Wait wait : List.copyOf(waits.values())) {
             if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
@@ -285,7 +288,8 @@ final class Receipts {
             boolean lasts = miss.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {
                 close(wait);
-            } else if (nowNs - wait.askAtNs >= 0 && isWorthAsking(wait, nowNs - patienceNs)) {
+            } else if ((nowNs - wait.askAtNs >= 0 || (quiet && wait.asks == 0))
+                    && isWorthAsking(wait, nowNs - patienceNs)) {
                 wait.askAtNs = nowNs + (usualNs() << Math.min(wait.asks++, 3));
                 wait.acksTaken.clear();
                 unacked.add(placeOf(wait.batch));
