@@ -46,8 +46,8 @@ with other boots. The first is now judged exactly, and the last made it laxer as
 first began while a sync from before the healing could still be straggling, and now waits those 3 s.
 
 The model's `own_stamps` has no counterpart, since an ack signs its stamp. Its two faults on boots are one planted
-bug here, which showed only once a liar gave a batch to one voter at a time. A vote clock that is not inherited was missed by about
-60 days of the most promising kind, so it has a unit test and no planted bug.
+bug here, which showed only once a liar gave a batch to one voter at a time. A vote clock that is not inherited needed
+[a sharper check](simulator.md#a-vote-clock-that-is-not-inherited).
 
 ## Fewer receipts than release 1.2.0
 
@@ -63,6 +63,33 @@ a batch waits for a whole tick's sync, and that a lane refuses bids once its old
 Six liars can pin about 11 MB of certificates in each of eight auctions, which outgrew the one message that a restart asked for. It now
 asks about one auction at a time, which costs a round trip each. Pages of one answer would have needed fewer, but the asker would then hold
 all of them at once, and liars could send it 1.5 GB.
+
+## The second review
+
+The changes for speed and for many shards that followed daa1f7b were read by someone who wrote none of them, for lost or demoted
+bids, leaks, wrong results and stalls. It covered the diffs of `core`, `protocol` and `crypto` up to 2d2b0420, and not the node or
+the clients. Reading found no fault. The simulator, which ran beside it, found two in code that had not been read yet.
+
+| what could happen | the fix | shown by |
+| --- | --- | --- |
+| An echo could name any earlier time. With more such liars than n-q, or in a liar's own core, twice the round trip overflowed. Every leader then seemed late, and the search for the next never ended | An echo counts only if its time is among this process's own probes | seed 1060010 at 1ad35d44, `PeerProbesTest` |
+| With clocks on either side of an aim, some acked the aim and the rest the record. In a quiet auction nobody then spoke, and the owner took that for a cut-off before it had asked again. The client was told `pending` | It asks as soon as fewer than a quorum have been heard within the usual wait | seed 1070377 at 006d1361, `AcksTest` |
+
+| change | why it is safe |
+| --- | --- |
+| later aims, 16 ms apart | Each is still backed by a certificate, passed by the acker's clock and within 100 ms of its floor. The check on aims now covers them all |
+| acks with the first report | They name the last instant and only batches under the saved tips, so every cut that covers the report has them. A boot that finds the seal gives none. Each is now held against that report, and two planted bugs show it |
+| five processes make the cut | The rest wait two retries at most, and verify a proof before they take it |
+| recovery an auction at a time | Each round has its own q-1 answers from peers that know the new boot, so the overlap holds for each. A last round on the log covers auctions that ended meanwhile |
+| no second check of a process's own lane | Every entry of this boot's lane, copies included, has passed `Scrutiny`, and a signature's key is in the entry |
+| acks counted on a worker | The worker has a copy of the ballot. A forgery sends it back to be counted with the later acks |
+| a tree of shards | Merging keeps the order of `Offer.BEST_FIRST`, and two quorums share an honest validator on every hop |
+| the weights of a key check, drawn at the confirmation | They never leave the process, are used only for an equal claim, and a sender that fails once is not heard again |
+| taking over chunks only with idle workers | Once the chunks are combined, each job that a liar can cause moves a chunk on, is done once, or gets it caught. So it cannot keep the workers busy |
+| products in 51-bit limbs | A column stays below 2^111 while the sizes multiply to 26, and the limit is 13. The estimate is off by less than 2^62, so nothing wraps |
+
+It left two things alone. An account's entries in flight are aged by the wall clock, so a clock that is set back holds that
+account to its smaller part at that validator until it catches up. Split acks in a quiet auction still cost a second request.
 
 ## Left open
 
