@@ -16,7 +16,7 @@ trip. There are 400 clients that each bid as often as a real one does in the las
 100 times as long to match. A second has only 530 bids, so the tables give the longest wait and no 99.9th percentile.
 
 The model has no packets, no collector and no shared processors. Its calm receipt takes 75 ms, where real machines take 105 to
-120. That difference caused the worst mistake below.
+120. That difference caused the worst mistake below. The sections down to "Standing connections" are about the first policy, which judged by timers alone.
 
 ## Copies
 
@@ -86,11 +86,67 @@ three in 10,000, pass the test as it stood, and are what a bid and its first two
 Going to five left a fault behind: a late bid still dialled as if eight were wanted, three handshakes at a time. With 7 gone that was 400 to 500
 a second on each survivor. Three whole days at be27cfc missed 2,751, 7,870 and 35,813 bids (the last with a starved load machine), and two after the fix (c78f16a) missed 730 and 1,165.
 
-A bid due 250 ms before the close sent its first copy 205 ms later, too late to count, so that wait is now at most half the time left (185b2ab).
-Calm days missed 3 and 555 before it, and 20, 0 and 171 after. The machines' noise is larger than any gain, so **it is not shown to help**.
+A bid due 250 ms before the close sent its first copy 205 ms later, too late to count, so that wait was cut to half the time left (185b2ab).
+Calm days missed 3 and 555 before it, and 20, 0 and 171 after. It was never shown to help, and is gone.
 
 No transport without standing sockets was built. QUIC needs state for each connection too, and a second port in every
 validator's firewall.
+
+## Where the time went
+
+That policy still gave 1,800 ms and about 1,000 missed bids when seven vanished, and missed up to 171 on a calm day. We traced every
+slow bid in the client, and each step of a tick in the validators, on 21 machines. Each figure is one run, and runs differ by a third.
+
+| what the traces showed | evidence |
+| --- | --- |
+| With 14 left, the slowest survivor sets the pace, so every receipt passes the timer together | the median itself was 450 ms, half before the stamp and half after |
+| The copies then slow that survivor further | in a quarter of a day's last second, the median was 340 ms with copies for late receipts and 215 with none |
+| A slow answer tripled the wait for a dead validator too | bids waited 300 to 440 ms on a vanished one, and 168 were missed |
+| In a slow second every live validator was blamed, so the untried dead ones ranked first | by reading |
+| A calm day's slowest bids were one load host's, or one validator's whose core lagged behind its port | [the generator](load-generator.md#stalls); that port's queue waited up to 305 ms |
+| A burst dialled 16 validators while it was being sent | those requests had their notices after 330 to 450 ms, and the others after 45 to 90 |
+
+The guess had been dial storms. Survivors took about 110 handshakes a second, against 50 on a calm day, so they were not the cause.
+
+## Letting validators say that they are slow
+
+No timer tells a slow cluster from a liar that sits on a bid, and a bid must reach five validators within 300 ms to be safe from six
+liars. Validators do know, but a liar's word is as good as theirs. So their word may postpone the copies, and never cancel them. It can
+also make them cheap.
+
+| step | 7 vanish 3 s before the close, whole day: rush wait, missed to 400 ms | requests for each bid, worst second |
+| --- | --- | --- |
+| timers alone (4ff8beb) | 1,751 and 1,888 ms; 369 and 242 | not counted |
+| frames for HTTP; a late notice pings, and the first pong gets the copy; further notices put copies off to 290 ms | 1,296 ms; 6 | 3.6 |
+| and a validator refuses at its port a request that wants a quicker receipt than it is giving | 603 ms; 0 | 1.6 |
+
+The middle row was an avalanche: once waits passed 290 ms, every bid sent four copies, and the median rose to 550. In the last row those copies
+cost three packets each and no work in the core, and the median stayed near 200 ms. That is what ticks took with exactly 14, where the two
+noisiest survivors ticked every 41 ms. The same refusal lets a bid's first validator turn it away when it alone is behind.
+
+The slowest bids left were those whose validator died after its notice. Their copies waited about 270 ms on the dead owner's batch before they were
+proposed. They no longer wait on a silent owner, and that has not been timed with seven gone.
+
+| other cases, on a quarter of a day | before | after: the worst second of the last 15 | target |
+| --- | --- | --- | --- |
+| a NAT forgets all idle connections | 2,271 ms and 2,024 missed, on a whole day | 271 ms, none missed | 250 |
+| 3 very slow | 899 ms, on a whole day | 236 ms, and 366 in the day's first second | 300 |
+| 7 restarted 30 s before the close | 3,672 ms, on a whole day with a power loss | 231 ms, and 728 as they were killed, on one stalled load host | 250 |
+| 6 sit on bids, and send every notice | 925 ms, with only the first notice | 434 ms. One bid in the last 500 ms was missed | 400 |
+| a burst of 20,000 | 507 to 831 ms | 396 ms | 300 |
+| a burst of 5,000, 250 ms before the close | 1,928 missed in one run of two | all counted, but over connections that the larger burst had opened | all count |
+
+A whole calm day gave 397 ms with none missed, on load hosts that lost up to two cores to their neighbours.
+
+| tried, or considered | why not |
+| --- | --- |
+| a third further notice, at 180 ms (9d4e213) | a client further away than 20 ms stopped trusting before its time, and sent copies |
+| waiting 250 ms before dialling, in case the silence was everyone's | one client in 1,000 has only dead connections, and waited up to 549 ms in the model. Handshakes now run at low priority |
+| replacing a connection once eight were silent | a load host's own stall made them all silent, and it hung up on bids in flight |
+| a mask of live validators in each reply, not built | the worst second is made of first discoveries, which no earlier reply can prevent, and one round of pings tells the same |
+| six connections, not built | a load host would pass its limit of 20,000 files |
+
+Fourteen survivors get no help from a validator's refusal if all are slow: an unlucky first bid then pays one more round trip.
 
 ## Faults found by reading
 
@@ -98,3 +154,4 @@ validator's firewall.
   slow receipt sends the next bid elsewhere.
 - A bid could wait for ever when its other connections had answered with no receipt and the last was silent.
 - Once two validators had said that bidding was closed, a receipt from the first was dropped.
+- If the first then refused too, the bid was still left in doubt until 3 s after the close. A test found that one, on a busy machine.

@@ -59,6 +59,20 @@ ZGC stays, and the generator now sets a soft limit on its heap once the bids are
 row after the first 2 GB. That was not timed by itself. The hope had been several times cheaper. What is left is one write,
 one read and a cold connection's state for each bid, so the standard day's last second needs about 8 busy cores.
 
+## Stalls
+
+On 14 load hosts, the generator's lateness at the 99.9th percentile was 400 to 750 ms, and a calm day's worst seconds each belonged to one host.
+The guesses were handshakes, the compiler and the kernel's table of files. All three were wrong.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The collection before the opening outlasted its 1.5 s, and the replay waited for it | hosts sent their first row up to 986 ms late | it runs beside the replay |
+| Fresh memory is slow in a virtual machine | a burst's first large array cost the replay 150 ms of processor time, and event loops stalled for 220 ms in the kernel. That ZGC was committing a page is inferred | `rehearse load` touches its heap at its start |
+| A young collection at the peak | it took 0.7 of a core for a second, and that host's waits were twice the others' | a collection 18 s before the close, and 3 GB of headroom |
+
+The first change brought a whole day's lateness to about 150 ms, and the other two to 11 and 16 ms. No bid is sent earlier or timed differently.
+A host that loses two cores to its neighbours still makes its traders the slowest.
+
 ## Ports
 
 Free ports were first found by binding and closing. With several rehearsals starting at once, some died of "address

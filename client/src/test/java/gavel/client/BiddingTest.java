@@ -201,6 +201,22 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
+    void aRefusalThatFollowsOthersWordOfTheCloseEndsTheDoubt() {
+        AtomicBoolean answered = new AtomicBoolean();
+        servers.script = asked -> {
+            if (asked.path().equals(Urls.receipts(AUCTION))) {
+                asked.reply(Answers.all(1, new Answers.Pending()));
+                if (!answered.getAndSet(true)) {
+                    refuse(servers.heard.element(), Reason.CLOSED);
+                }
+            } else if (asked.turn() > 0) {
+                refuse(asked, Reason.CLOSED);
+            }
+        };
+        assertThat(send(bids(1), Duration.ZERO)).containsExactly(new Fate.Refused(Reason.CLOSED));
+    }
+
+    @Test
     void aBidGoesBeyondItsConnectionsWhenTheLastOfThemIsSilent() {
         int connections = SIZE - QUORUM + 1;
         servers.script = asked -> {

@@ -34,6 +34,9 @@ final class Parcels {
     private final Errands errands;
     private List<Parcel> open;
 
+    /** Too late by others' word, while some validator that was asked had yet to answer or may have taken them. */
+    private final List<Parcel> doubted = new ArrayList<>(0);
+
     /** Whether some validator may have put the entries in a batch without saying so. */
     private boolean maybeTaken;
 
@@ -124,7 +127,11 @@ final class Parcels {
             }
         }
         open = left;
+        if (!flying && !maybeTaken) {
+            doubted.forEach(parcel -> parcel.fate().complete(new Fate.Refused(Reason.CLOSED)));
+        }
         if (!doubtful.isEmpty()) {
+            doubted.addAll(doubtful);
             new LateReceipts(routes, errands, doubtful).ask(flying ? giveUpNs : nowNs);
         }
         return left.isEmpty();
