@@ -15,6 +15,7 @@ public final class NetworkedHost extends VirtualHost {
 
     private final BiConsumer<Peer, Message> network;
     private int slowdown = 1;
+    private boolean full;
     private boolean crashed;
 
     public NetworkedHost(
@@ -36,6 +37,16 @@ public final class NetworkedHost extends VirtualHost {
     /** Makes every job take so many times as long. */
     public void starve(int times) {
         slowdown = times;
+    }
+
+    /** From now on receipts take all of its time. */
+    public void fill() {
+        full = true;
+    }
+
+    @Override
+    public int spareWorkers() {
+        return full ? 0 : workers();
     }
 
     public void crash() {

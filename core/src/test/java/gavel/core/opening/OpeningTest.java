@@ -6,7 +6,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.message.OpeningMessage;
+import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
+import gavel.core.message.OpeningMessage.Enough;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Proved;
@@ -202,6 +204,40 @@ class OpeningTest {
 
     private static int jobsRun(Openings all) {
         return all.living().stream().mapToInt(member -> member.host.jobsRun).sum();
+    }
+
+    @Test
+    void aFullMachineDoesNoShareWorkInTheLastSecondsAndAllOfItFromTheClose() {
+        all.living().forEach(member -> member.host.fill());
+        all.tamper = sent -> sent.message() instanceof Ask ? null : sent;
+        all.agenda.runFor(Day.CLOSE.minusMillis(4_900));
+        all.tamper = sent -> sent;
+        all.agenda.runFor(ofMillis(4_800));
+        assertThat(all.sent(Ask.class)).isNotEmpty();
+        assertThat(all.sent(Shared.class)).isEmpty();
+        all.agenda.runFor(ofMillis(300));
+        assertThat(all.sent(Shared.class)).isNotEmpty();
+        all.logCut();
+        all.assertOpensWithin(ofMillis(400));
+    }
+
+    @Test
+    void aFullMachineDoesShareWorkEarlierInTheDay() {
+        all.living().forEach(member -> member.host.fill());
+        all.agenda.runFor(ofSeconds(1));
+        assertThat(all.sent(Shared.class)).hasSize(3 * DAY.cluster.quorum());
+    }
+
+    @Test
+    void aMemberThatIsBehindDropsTheSharesThatOthersHaveMadeInItsPlace() {
+        all.runToClose();
+        all.traffic.clear();
+        all.member(7).host.starve(100);
+        all.tamper = sent -> sent.message() instanceof Whole && sent.to() == 7 ? null : sent;
+        all.logCut();
+        all.agenda.runFor(ofSeconds(2));
+        assertThat(all.sent(Enough.class)).anyMatch(sent -> sent.to() == 7);
+        assertThat(all.sent(Shared.class)).noneMatch(sent -> sent.from() == 7 && sent.to() != 7);
     }
 
     private Stream<OpeningMessage> onceForEachSender(Class<? extends OpeningMessage> kind) {
