@@ -2,7 +2,7 @@
 
 Times are from one AMD EPYC (family 26) with AVX-512 and Temurin 25, shared with other work. Each is the fastest call of
 a run, and figures that are compared come from the same minute. The current ones are in `docs/performance.md`, and
-[a later pass](cheaper-arithmetic.md) changed several of the methods described here.
+[a later pass](cheaper-arithmetic.md) changed several of the methods described here. On 512-bit vectors, [five longs](wide-limbs.md) have since replaced the six doubles.
 
 ## The problem
 

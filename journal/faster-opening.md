@@ -6,6 +6,8 @@ With release 1.2.0, a whole day on 21 four-core machines had its unlock 1.5 s af
 3.3. With 7 machines gone it took 8.6 s. Six liars who took turns could hold up the opening for 13 s, and six classes with 31 numbers
 decided who took over a chunk.
 
+[A later entry](spare-time.md) changed who prepares and who witnesses, and has newer figures.
+
 ## The roofline
 
 The documents gave each step's fastest iteration, which adds up to 270 µs a bid. A validator spent 604. The table has medians, in µs

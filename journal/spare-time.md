@@ -19,9 +19,9 @@ benchmark, with nothing on the core's other thread.
 | prepare the key, and work taken over when idle | 1 | 2 decodings, 192 doublings | 4.2 | 14 | 16 |
 | compute the key | 1 | 64 doublings, 52 additions, an encoding | 3.3 | 10 | 8 |
 | check the key | 6 | 1 decoding, one term of 63 bits, a hash | 1.1 | 16 | 15 |
-| **in all** | | | **273** | **596** | **521** |
+| **in all** | | | **275** | **596** | **521** |
 
-Bids' signatures, filing and rows add about 85. Almost nothing is done twice: a chunk gets 14.1 shares. The gap between 273 and 596 is
+Bids' signatures, filing and rows add about 85. Almost nothing is done twice: a chunk gets 14.1 shares. The gap between 275 and 596 is
 the machine. The same call takes 7 µs alone, 9 on a busy host, and 15 to 17 while other vector code runs, most likely on the core's
 other thread. So the count of vector operations is what matters, and the overhead round them is not.
 
@@ -31,10 +31,13 @@ other thread. So the count of vector operations is what matters, and the overhea
 | --- | --- | --- | --- | --- | --- | --- |
 | stop when receipts slow down | daa1f7b | 266 | 12 | 148 ms | 469 | 4.1 s |
 | two threads, at a niceness of 10 (two runs) | 822967a8 | 336, 339 | 30, 31 | 361, 477 | 10,518, 8,855 | 2.8, 3.0 |
-| **leave a quarter of the machine idle** | fb2b1f89 | 294 | 11 | 136 | 36 | 2.5 |
-@7
+| leave a quarter of the machine idle | fb2b1f89 | 294 | 11 | 136 | 36 | 2.5 |
+| the same with the new kernel, and 40,000 readers waiting | ca63cc67 | 290 | 10 | 119 | 0 | 2.6, and 2.4 at the validators |
+| **leave 16% idle** | | 321 | 12 | 125 | 0 | 1.7 |
 
-The third row also has a cheaper transport for bids, which alone had given 3.5 s, and the changes below.
+Each row is one run but the second, which left a twelfth of the machine idle. The third also has a cheaper transport for bids, which alone had
+given 3.5 s, and the changes below. The last two also have cheaper ticks. In the last, the worst second's 99.9% wait was 193 to 278 ms on
+13 of 14 load machines, and 921 on one that had lost half of its cores. A run with a quarter idle had 252 over all.
 
 With two threads, share work got only 0.6 of a core and receipts still collapsed. On every machine at once, the time stolen by the
 host rose from 7 to 30 as the load passed 325. I infer that a virtual machine's network card is served from its own four cores, which no
@@ -55,6 +58,7 @@ The JVM's own figure for the load knows of containers' quotas, but a call took 1
 | a sender has at most four unanswered chunks at a witness, and computes its own keys first | with the row above, 1.10 to 0.93 s from the unlock to the amounts. Machines checked from 250 to 770 chunks, and all ended within 90 ms |
 | the opener does not fold its proposal a second time | 38 to 30 µs for combining |
 | after the close an opener invites the other seven, and takes its questions back once it has 14 | the last chunks had 15 to 17 shares where they had 18 to 20. Not timed alone |
+| a member also works out the quorum's coefficients before the unlock | 76 of 1,800 ms of the workers' time after it, by a profile. Not timed |
 | amounts in groups of 7 bits | 304 to about 235 bytes a bid after the unlock, by count. The step's time did not move |
 | the kernel reads ahead when a restart scans its batches | 4.4 to 0.5 s for 35,000 stored batches. That scan had taken 8 s on a validator that missed the rush |
 
@@ -67,7 +71,10 @@ never leave the validator, and a sender whose keys fail is not heard again. Amou
 After the close these machines give about 2.1 cores to arithmetic. The tunnel, the links and the core thread take one more, and the
 compiler a third of one. A validator has 1.6 core-seconds of work after the unlock, 0.4 of rows, and at least 0.55 for the bids that
 become firm last. That is 1.2 s, and the trips of the last chunk, the unlock and the result add about 0.4. So 1.6 s needs no backlog at
-all. That takes 1.3 spare cores at the peak, and receipts leave 0.5.
+all, which the last run nearly had: its close entry came at 0.21 s, the unlock at 0.77, the amounts at 1.60 and the result at 1.66.
+
+With exactly 14 up, every chunk needs every machine. When 7 vanished 3 s before the close, receipts left nothing for share work. Thirteen
+machines had done their part 3.0 s after the close, and one that had lost half of its cores took until 7.6 s. Results came at 9.5 s.
 
 ## Counted and not built
 

@@ -20,7 +20,7 @@ pairs, and 134 in all. A square takes 100 where it took 128.
 The sizes that formulas must keep to are the same as before, so `SizeProofTest` still covers them. At sizes that multiply to 13 the longest
 column is 77·13·2^100, which is below the 2^111 at which the double would change its exponent. A limb of size 6 is below 2^53, so it
 converts exactly. `FieldTest` works out these bounds, and multiplies every pattern of signs with all limbs at their limits.
-A look-up masks every entry, and `TimingLeaks` gave a largest |t| of 2.2.
+A look-up masks every entry, and `TimingLeaks` gave a largest |t| of 2.2. An independent reading of the code found the bounds sound.
 
 ## The result
 
@@ -39,8 +39,8 @@ Old and new ran at the same time on one processor of a busy AMD EPYC (family 26)
 
 ## Why the doubles stay
 
-AVX2 can neither multiply nor convert longs. Three ways round that were built as prototypes, and took 1.3, 1.4 and 1.6 times as long as the
-doubles for a product, and 1.6 to 1.7 for a square. So such machines keep the doubles, which costs about 500 lines.
+AVX2 can neither multiply nor convert longs. Three ways round that were built as prototypes, and took 1.3 to 1.7 times as long as the
+doubles for a product, and 1.5 to 1.8 for a square. So such machines keep the doubles, which costs about 500 lines.
 
 Stored numbers are now five longs everywhere, and the doubles convert. At first that made a proof check on AVX2 35% slower (238e2b41),
 because a sum gathers each point 16 times. A sum now keeps its addends in the field's own form, which leaves 7%, and 2% for a share.

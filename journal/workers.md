@@ -40,4 +40,4 @@ machine of its own but has a seventh of the weight and would be starved for long
 
 Release 1.2.0 gave background work half of the cores, and stopped it in the last 3 s. At the peak, share work needs 32 of the
 cluster's 84 cores. With 7 validators gone, half of the rest is 28, so a backlog was certain. Since 86f5cb0 it may use every core,
-and only niceness holds it back. [The faster opening](faster-opening.md) has the sums.
+and until [the last seconds](spare-time.md) only niceness holds it back. [The faster opening](faster-opening.md) has the sums.

@@ -6,6 +6,7 @@ import gavel.core.message.OpeningMessage.Shared;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyCheck;
+import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Openable;
@@ -45,7 +46,10 @@ final class ChunkState {
     record Offer(Propose proposal, Confirm confirm, Fold fold, KeyCheck keyCheck) {}
 
     /** A verified blinded combination that is waiting for the blinds. Those who confirmed it can check its keys. */
-    record Locked(Combination combination, Openable openable, Optional<KeyCheck> keyCheck) implements Stage {}
+    record Locked(Combination combination, Openable openable, Optional<Prepared> prepared) implements Stage {}
+
+    /** All of a check of the keys that can be done without the blinds. */
+    record Prepared(KeyCheck check, Quorum members) {}
 
     /** Nobody may change the array. */
     record Open(long[] cents) implements Stage {}

@@ -12,12 +12,14 @@ import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Offer;
 import gavel.core.opening.ChunkState.Open;
+import gavel.core.opening.ChunkState.Prepared;
 import gavel.core.opening.ChunkState.Stage;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.KeyCheck;
+import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
@@ -167,7 +169,11 @@ final class CombinationStore {
                 .map(openable -> whole.form() == Form.PLAIN
                         ? new Open(source.bodies(openable)
                                 .amounts(combination.claim().elements()))
-                        : new Locked(combination, openable, keyCheck));
+                        : new Locked(
+                                combination,
+                                openable,
+                                keyCheck.map(check -> new Prepared(
+                                        check, new Quorum(self.cluster().key(), combination.members())))));
     }
 
     private Optional<Openable> openableIfProved(Source source, Whole whole, IntFunction<Element> shareKeys) {

@@ -6,6 +6,7 @@ import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Open;
+import gavel.core.opening.ChunkState.Prepared;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
@@ -190,7 +191,8 @@ final class Unblinder {
         return state.advancingJob(
                 () -> {
                     Bodies bodies = state.source.bodies(locked.openable());
-                    KeyCheck check = locked.keyCheck()
+                    KeyCheck check = locked.prepared()
+                            .map(Prepared::check)
                             .orElseGet(() -> new KeyCheck(
                                     bodies.u(), blinded(locked), self.host().random()));
                     return check.passes(keys, blind(locked, blinds))
@@ -223,6 +225,9 @@ final class Unblinder {
     }
 
     private Scalar blind(Locked locked, OpenBlinds blinds) {
-        return OpenedChunk.of(locked.combination(), blinds).blind(self.cluster().key());
+        OpenedChunk opened = OpenedChunk.of(locked.combination(), blinds);
+        return locked.prepared()
+                .map(ready -> ready.members().combineScalars(opened.blinds()))
+                .orElseGet(() -> opened.blind(self.cluster().key()));
     }
 }

@@ -8,11 +8,12 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * How many jobs may run at once if a quarter of the machine is to stay idle. Niceness alone does not protect receipts: a
+ * How many jobs may run at once if a sixth of the machine is to stay idle. Niceness alone does not protect receipts: a
  * virtual machine that fills its cores takes time from its own network card. For one thread.
  */
 final class SpareCores {
-    private static final double IDLE = 0.25;
+    /** With a quarter, results came 0.7 s later. With a twelfth, bids were missed. See journal/spare-time.md. */
+    private static final double IDLE = 0.16;
 
     /** The kernel counts in steps of 10 ms, and a job takes about 30. */
     private static final long PERIOD_NS = Duration.ofMillis(40).toNanos();

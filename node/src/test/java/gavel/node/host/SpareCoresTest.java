@@ -17,9 +17,8 @@ class SpareCoresTest {
 
     /** Loads are in hundredths of a core, on four cores. */
     @ParameterizedTest
-    @CsvSource({"0, 0, 3", "150, 0, 1.5", "260, 0, 0.4", "150, 100, 0.5", "350, 0, 0"})
-    void jobsGetWhatOtherWorkAndNeighboursLeaveOfThreeQuarters(int other, int stolen, double expected)
-            throws IOException {
+    @CsvSource({"0, 0, 3.36", "150, 0, 1.86", "230, 0, 1.06", "150, 100, 0.86", "350, 0, 0"})
+    void jobsGetWhatOtherWorkAndNeighboursLeaveOfFiveSixths(int other, int stolen, double expected) throws IOException {
         Path stat = folder.resolve("stat");
         SpareCores spare = new SpareCores(stat, 4);
         long nice = 0;
