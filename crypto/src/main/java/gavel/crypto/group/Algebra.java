@@ -106,7 +106,7 @@ final class Algebra<E> {
         Arrays.fill(choices, otherwise);
         choices[1] = ifSet;
         for (int lane = 0; lane < lanes; lane++) {
-            digits[lane] = condition >>> lane & 1;
+            digits[lane] = (long) condition >>> lane & 1;
         }
         E result = next();
         field.lookUp(result, choices, digits, Parity.EVEN);
