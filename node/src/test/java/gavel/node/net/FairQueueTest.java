@@ -39,6 +39,16 @@ class FairQueueTest {
         assertThat(IntStream.range(0, 100 * MOST).filter(this::offer)).hasSize(4 * MOST);
     }
 
+    @Test
+    void itIsBehindOnlyWhileTasksWait() throws InterruptedException {
+        offer("first");
+        Thread.sleep(2);
+        offer("second");
+        assertThat(queue.behindNs()).isGreaterThanOrEqualTo(Duration.ofMillis(2).toNanos());
+        runAll();
+        assertThat(queue.behindNs()).isZero();
+    }
+
     private boolean offer(Object sender) {
         return queue.offer(sender, 1, () -> served.add(sender));
     }
