@@ -12,7 +12,7 @@ a whole one at the peak when accounts had their own connections. Speeds vary bet
 Each figure is one run of [`gavel rehearse` in parts](../docs/rehearsal.md#on-separate-machines), on new data, with every answer
 checked. Validators had `-Xmx2300m` and peaked at 2.8 GB. CPU per bid leaves out [the warm-up](../docs/administrator.md#the-warm-up).
 Its target is 1,500 µs, and that for missed bids is 0. [The journal](the-rush.md) says where the time goes, and
-[Sizing](../docs/sizing.md) has the runs with several shards. Release 1.2.0 is 3a8a504, which has not run on separate machines. 82cc27a lacks
+[Scaling out](scale-out.md) has the runs with several shards. Release 1.2.0 is 3a8a504, which has not run on separate machines. 82cc27a lacks
 its last fixes, to fetching, refilling, the store's start and the commands. The other commits are 1.1.0 or just before it, and their rows come from other sets of machines.
 
 ### Accounts share connections

@@ -92,7 +92,7 @@ different sets of 21 machines, with 375,000 bids:
 | before | 11 and 29 | 167 ms | 442 ms | 8.1 s |
 | after | 6 and 39 | 135 ms | 271 ms | 5.5 s |
 
-The second set lost less to its neighbours during the day, so the change is not all of the difference. The JVM's own flag for this acts from the start, when the warm-up needs the
+Sets of machines differ, so the change may not be all of the difference. The JVM's own flag for this acts from the start, when the warm-up needs the
 compiler first, and on the quick compiler too.
 
 ## The incubator warning

@@ -2,8 +2,8 @@
 
 ## On one-core machines
 
-All of these are single runs on one-core, 4 GB machines with a 20 ms round trip. [Sizing](../docs/sizing.md) has the final
-figures. No answer was wrong at any size. What broke was time, and once, on 481 machines, the promise of results in 30 s.
+All of these are single runs on one-core, 4 GB machines with a 20 ms round trip. This entry is about 1.1.0 and 1.2.0, and
+[the tree of shards](shard-tree.md) says what 2.0.0 did about it. No answer was wrong at any size. What broke was time, and once, on 481 machines, the promise of results in 30 s.
 
 | size | what broke first | how it showed | change | after |
 | --- | --- | --- | --- | --- |
@@ -150,3 +150,65 @@ repeat adds to the queue. Now it does not ask again for one that awaits checking
 **Fine.** The largest message is a listing of about 4 MB, against a limit of 32. The 840 blinds are 21 subjects, and
 only one of each goes past its own validator's first process. A process of the first shard has links to 20 + 39 others,
 and any other to 21, plus those of the first shard that it tries when a command is slow.
+
+## The final figures of 1.1.0 and 1.2.0
+
+Each row is one run of [`gavel rehearse` in parts](../docs/rehearsal.md#on-separate-machines), with every answer checked, and every promise
+held in each. Validators and load hosts were virtual machines with one AMD EPYC core (family 26, AVX-512) and 4 GB, and a 20 ms round trip
+between any two. Validators ran with `-Xmx2300m`, and accounts shared connections. In the rush the kernel and the tunnels between the
+machines took about a third of each core, and the hypervisor a further 0 to 20%, differently on each machine. 8cc2a18 is just
+before release 1.1.0, and the other two commits just before 1.2.0.
+
+### Doubling the shards
+
+One shard's limit is taken as the day whose results come in about 5 s. That is 300,000 bids: 512 ms of rush wait,
+58 missed and 5.4 s. It does not collapse past that: 600,000 gave 679 ms, 0 missed and 8.5 s. Here each shard has 80% of the limit.
+All of these ran at 8cc2a18.
+
+| shards | validator + load machines | bids | median wait | rush wait | missed | results |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 21 + 5 | 240,000 | 179 ms | 581 ms | 0 | 4.4 s |
+| 2 | 42 + 10 | 480,000 | 175 ms | 564 ms | 0 | 4.9 s |
+| 4 | 84 + 20 | 960,000 | 178 ms | 675 ms | 19 | 4.7 s |
+| 8 | 168 + 23 | 1,920,000 | 178 ms | 637 ms | 0 | 6.0 s |
+
+Each doubling carried twice the bids at the same median wait, and a rush wait within 20% of the one before. The target is
+1.8 times. Results wait for the slowest shard, and at 8 shards the busiest account alone adds 30% to its shard's day.
+
+### Larger days
+
+| shards | validator + load machines | day | commit | median wait | rush wait | missed | results | targets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 84 + 14 | the standard day | 8bf1e20 | 171 ms | **531 ms** | **140** | **7.1 s** | 500 ms, 0, 5 s |
+| 4 | 84 + 14 | 2.1 times that | 8bf1e20 | 194 ms | 659 ms | 233 | 14.2 s | |
+| 8 | 168 + 23 | the standard day | 8cc2a18 | 176 ms | 680 ms | 98 | 5.0 s | |
+| 8 | 168 + 23 | twice that | 8cc2a18 | 183 ms | 623 ms | 75 | 7.5 s | |
+| 8 | 168 + 23 | twice, with a tenth of the machines killed | 8cc2a18 | 183 ms | 1,338 ms | 0 | 11.9 s | |
+| 22 | 462 + 30 | the standard day | cdff8ab | 137 ms | 408 ms | 0 | 5.6 s | 600 ms, 0, 10 s |
+| 22 | 462 + 64 | ten times that | cdff8ab | 176 ms | **1,755 ms** | **628** | **13.6 s** | the same |
+| 22 | 462 + 64 | ten times, with a tenth of the machines killed | cdff8ab | 175 ms | **1,254 ms** | **6** | **17.0 s** | the same |
+
+Bold figures miss their targets. The kills come 1 s before the close and include the log's leader, and with faults only bids due
+by then count as missed. The tenfold day has 15 million bids, 400,000 accounts and 20,000 lots, and both runs replayed the same rows.
+
+The targets of the last three rows are for 1,000 machines, which have not been tried. The largest cluster had 527, so each shard
+carried nearly twice the bids that it would among 40. The twofold day on 8 shards has that lighter load for each shard.
+
+On the calm tenfold day each of the last 90 seconds but the very last stayed under 660 ms. A lane's last batch gets its receipts from the cut, and
+with 22 shards the cuts take about 1.5 s to be logged. On one core, a bid sent up to 400 ms before the close can be missed on a calm day.
+
+### What a day needed
+
+Memory, disk and traffic are the most that any machine used.
+
+| bids | in the last second | shards | cores | memory | disk for the day | busiest second, sent | results |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 240,000 | 8,500 | 1 | 1 | 2.2 GB | 200 MB | 70 Mbit/s | 4.4 s |
+| 600,000 | 21,000 | 1 | 1 | 2.2 GB | 380 MB | 150 Mbit/s | 8.5 s |
+| 960,000 | 34,000 | 4 | 1 | 2.3 GB | 220 MB | 90 Mbit/s | 4.7 s |
+| 1,500,000 | 53,000 | 4 | 1 | 2.2 GB | 280 MB | 80 Mbit/s | 7.1 s |
+| 1,500,000 | 53,000 | 1 | 4 | 2.5 GB | 790 MB | 280 Mbit/s | about 3 s |
+| 1,500,000 | 53,000 | 8 | 1 | 2.3 GB | 220 MB | 110 Mbit/s | 5.0 s |
+| 3,000,000 | 106,000 | 8 | 1 | 2.4 GB | 310 MB | 100 Mbit/s | 7.5 s |
+| 3,160,000 | 112,000 | 4 | 1 | 2.3 GB | 480 MB | 110 Mbit/s | 14.2 s |
+| 15,000,000 | 530,000 | 22 | 1 | 2.5 GB | 520 MB | 240 Mbit/s | 13.6 s |

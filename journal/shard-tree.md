@@ -29,7 +29,7 @@ At 40 shards, each on top of the one before.
 | before | daa1f7b | 5,911, 30.7 | 7,627, 41.1 | 1,118, 2.7 | 442 |
 | blocks and results go down a tree, and tallies are merged up it | aa995cd | 2,719, 8.3 | 4,458, 18.9 | 1,503, 7.6 | 511 |
 | five validators give the leader each cut and hold, and give it whole | 6d5170a | 2,699, 8.1 | 3,194, 18.4 | 1,534, 7.2 | 500 |
-| [last receipts come with the reports](last-receipts.md#receipts-with-the-reports), and the changes below | 6c3f887 | FINAL40 |
+| [last receipts come with the reports](last-receipts.md#receipts-with-the-reports), and the changes below | 6c3f887 | 2,769, 8.7 | 3,244, 20.1 | 1,589, 8.0 | 528 |
 
 The tree costs 60 ms of message delays above 7 shards, and saves 22 MB, or 170 MB on a tenfold day. The other shards now serve the result about 60 ms after
 the first, where they had waited for the settlement, which came 2.2 s later on one-core machines. With a tenth of 22 shards' machines
@@ -46,7 +46,7 @@ Those are single runs of one shard of 21 unless they say otherwise.
 | --- | --- | --- | --- |
 | On 4 shards, 14 of the first shard's 21 never finished warming up | Each read of an auction makes the first shard confirm the log, in up to 100 rounds a second for each process. The rehearsal's own hosts polled for the listing | 2b52961: steady reads share a round every 40 ms, and the rehearsal asks only when the log has moved | WARM |
 | Checking 21 cuts took 44 to 56 ms of each core thread, on four cores too | Every process made one | ad72f1f: five go first and share the attestation, and `Cut.covers` is one pass | 12 to 16 ms |
-| The cut was attested after 260 ms and logged after 1,120 | Probes every 50 ms filled the core, and the log passed over a slow leader and then the next. Meanwhile every process kept sending owners certificates to record, which cost 60 to 76 ms to verify | PROBEC: probes follow the round trip, lateness is relative to it, and nobody is reminded after the close | 200 and 340 ms, with no change of leader. They were not timed apart, and the day was shorter, with the same peak |
+| The cut was attested after 260 ms and logged after 1,120 | Probes every 50 ms filled the core, and the log passed over a slow leader and then the next. Meanwhile every process kept sending owners certificates to record, which cost 60 to 76 ms to verify | 3b967f2: probes follow the round trip, lateness is relative to it, and nobody is reminded after the close | 200 and 340 ms, with no change of leader. They were not timed apart, and the day was shorter, with the same peak |
 | With only 37,500 bids, the shard held its cut after 1.7 s | 16,000 were in chunks that were not yet whole | 6c3f887: quiet lanes' ends are shared in the last 5 s | ENDS |
 
 ## Not built
