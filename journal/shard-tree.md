@@ -47,7 +47,20 @@ Those are single runs of one shard of 21 unless they say otherwise.
 | On 4 shards, 14 of the first shard's 21 never finished warming up | Each read of an auction makes the first shard confirm the log, in up to 100 rounds a second for each process. The rehearsal's own hosts polled for the listing | 2b52961: steady reads share a round every 40 ms, and the rehearsal asks only when the log has moved | WARM |
 | Checking 21 cuts took 44 to 56 ms of each core thread, on four cores too | Every process made one | ad72f1f: five go first and share the attestation, and `Cut.covers` is one pass | 12 to 16 ms |
 | The cut was attested after 260 ms and logged after 1,120 | Probes every 50 ms filled the core, and the log passed over a slow leader and then the next. Meanwhile every process kept sending owners certificates to record, which cost 60 to 76 ms to verify | 3b967f2: probes follow the round trip, lateness is relative to it, and nobody is reminded after the close | 200 and 340 ms, with no change of leader. They were not timed apart, and the day was shorter, with the same peak |
-| With only 37,500 bids, the shard held its cut after 1.7 s | 16,000 were in chunks that were not yet whole | 6c3f887: quiet lanes' ends are shared in the last 5 s | ENDS |
+| With only 37,500 bids, the shard held its cut after 1.7 s | 16,000 were in chunks that were not yet whole | 6c3f887: quiet lanes' ends are shared in the last 5 s | held after 0.88 s against 1.21 without, and results 1.5 s against 1.9, in turn on the same machines |
+
+The first run with that last change was slower than the one before it, 3.1 s against 2.5, and I nearly took it out. Ticks had just been made twice as
+frequent, so no core was idle, and the compiler was taking as much as the opening. [Making the compiler yield](jvm.md#once-the-process-is-warm) was the
+largest gain of all on one core.
+
+With 375,000 bids, ticks at least 32 ms apart gave a median wait of 135 ms, a rush wait of 539 and results in 5.5 s. At 64 ms they gave 173, 428 and 5.2 s, on
+other machines. Only the median differs by more than two runs do, so the shorter spacing stays.
+
+## An upgrade with several shards
+
+`cli/src/test/upgrade-shards.sh` starts 8 shards of 3 validators with 1.2.0, settles one auction and leaves another half bid. It then stops them and starts
+this release on the same folders. Free, held and charged money were the same for all 16 accounts. 1.2.0's command line bid on, both auctions passed their
+audits, and every balance ended as computed. `MidAuctionUpgradeTest` repeats that in CI, with 1.2.0's stored disks of 2 shards.
 
 ## Not built
 
