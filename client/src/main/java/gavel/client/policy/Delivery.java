@@ -20,6 +20,8 @@ import java.util.function.Predicate;
  *   <li>When a receipt is late, it sends two copies, and after as long again two more. Further notices say that the
  *       wait is the whole cluster's, and while they come all four wait for the later time. That word may be a lie, so they
  *       go even then, but only a validator that is quick takes one.
+ *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} the client's bids ask one
+ *       validator at a time, ever more seldom, until one has a quick receipt.
  * </ul>
  */
 public final class Delivery {
@@ -41,6 +43,9 @@ public final class Delivery {
     /** Far longer than a calm cluster takes. No wait grows past it, so bids are back soon after an outage. */
     private static final long LONG_NS = MILLISECONDS.toNanos(1_000);
 
+    /** In an outage, one try in this many may be to a new validator. A handshake costs as much as five requests. */
+    private static final int TRIES_PER_DIAL = 4;
+
     private final Routes routes;
     private final Transport transport;
     private final Errands errands;
@@ -56,6 +61,8 @@ public final class Delivery {
     private ValidatorSet busy = ValidatorSet.NONE;
     private Timer timer = Timer.NONE;
     private int waves;
+    private int turnedAway;
+    private long askedNs;
     private long receiptDueNs;
     private long servedNs;
     private boolean examined;
@@ -174,6 +181,10 @@ public final class Delivery {
     }
 
     private void sendOne() {
+        if (isInOutage()) {
+            sendInOutage();
+            return;
+        }
         boolean mayDial = routes.mayDialFreely();
         long withinNs = waves == 0 && !burst ? routes.worthLeavingNs() : 0;
         if (isOver() || send(1, withinNs, route -> mayDial || route.isLinked())) {
@@ -185,6 +196,49 @@ public final class Delivery {
             tried = ValidatorSet.NONE;
             pause(0);
         }
+    }
+
+    private void sendInOutage() {
+        if (isOver()) {
+            return;
+        }
+        long nowNs = transport.monotonicNs();
+        tried = ValidatorSet.NONE;
+        long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
+        boolean mayDial = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0;
+        if (holders <= routes.expendable()) {
+            send(1, holders > 0 ? (nowNs - startNs) / 2 : 0, route -> mayDial || route.isLinked());
+        }
+        askedNs = nowNs;
+        waitInOutage();
+    }
+
+    private void waitInOutage() {
+        seeking = false;
+        long gapNs = routes.outage.gapNs(troubleNs(), untilCloseNs());
+        long dueNs = askedNs + transport.random().nextLong(gapNs / 2, gapNs * 3 / 2);
+        schedule(dueNs - transport.monotonicNs(), () -> {
+            noteTrouble();
+            sendOne();
+        });
+    }
+
+    /** A bid's first request, its copies and one new connection are all to liars for one client in 50,000. */
+    private void noteTrouble() {
+        long nowNs = transport.monotonicNs();
+        if (!burst && !isOver() && (turnedAway > COPIES + 1 || nowNs - startNs > troubleNs())) {
+            routes.outage.seen(nowNs - startNs, nowNs);
+        }
+    }
+
+    /** Longer than a few dead or dishonest validators can hold a bid. */
+    private long troubleNs() {
+        return routes.trustNs() * 3 / 2;
+    }
+
+    /** After the close a bid needs many validators' word, and a burst is few requests for its size. */
+    private boolean isInOutage() {
+        return !burst && routes.outage.isOn(transport.monotonicNs()) && untilCloseNs() > 0;
     }
 
     /** Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one. */
@@ -205,6 +259,7 @@ public final class Delivery {
         }
         noticed = false;
         seeking = false;
+        askedNs = nowNs;
         receiptDueNs = nowNs + extraNs + grown(routes.wordNs(), 1);
         whenLate(extraNs + grown(routes.noticeNs(), 4), true);
         return true;
@@ -235,7 +290,10 @@ public final class Delivery {
         long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
         boolean excused = flying.stream().anyMatch(attempt -> attempt.notices > 2);
-        if (holders > 0 && untilCloseNs() <= 0) {
+        noteTrouble();
+        if (isInOutage()) {
+            waitInOutage();
+        } else if (holders > 0 && untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS / 2, this::sendOne);
         } else if (holders > routes.expendable()) {
@@ -268,12 +326,19 @@ public final class Delivery {
         long nowNs = transport.monotonicNs();
         Parcels.Findings found =
                 parcels.hear(route.validator, attempt.asked, answers, nowNs - startNs < LISTING_LAG_NS);
+        if (found.failed || found.pending || (found.retryAfterMs >= 0 && !attempt.choosy)) {
+            turnedAway++;
+            noteTrouble();
+        }
         if (found.failed || found.pending) {
             route.blame(found.failed ? Grade.FAILED : Grade.SLOW, nowNs);
         } else if (found.served) {
             servedNs = attempt.repliedNs;
             route.pardon();
             attempt.measure();
+            if (servedNs - attempt.sentNs <= routes.trustNs() / 2) {
+                routes.outage.end();
+            }
         }
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));
@@ -325,7 +390,9 @@ public final class Delivery {
         if (isOver() || flying.stream().anyMatch(other -> other.wave == waves)) {
             return;
         }
-        if (afterPause) {
+        if (isInOutage() && turnedAway > 0) {
+            waitInOutage();
+        } else if (afterPause) {
             pause(hintNs);
         } else {
             sendOne();

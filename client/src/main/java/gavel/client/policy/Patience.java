@@ -11,7 +11,7 @@ final class Patience {
     private static final long SLACK_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** A slow moment says nothing about a bid that is sent this much later. */
-    private static final long MEMORY_NS = TimeUnit.SECONDS.toNanos(5);
+    static final long MEMORY_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final double roundTrips;
 

@@ -23,6 +23,8 @@ public final class Routes {
 
     private static final double RECEIPT_ROUND_TRIPS = 5.75;
 
+    final Outage outage = new Outage();
+
     private final Cluster cluster;
     private final Transport transport;
     private final List<Route> routes;

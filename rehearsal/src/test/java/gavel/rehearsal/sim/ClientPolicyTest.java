@@ -64,6 +64,23 @@ class ClientPolicyTest {
         assertThat(rush.waitMs(0.9, -2_000, END_MS)).isLessThan(130);
     }
 
+    /** The bids of the outage wait at their clients, and asking too often for them would keep the ports full for good. */
+    @Test
+    void theLoadDoesNotFeedOnTwoSecondsWithoutAQuorum() {
+        Rush rush = run(
+                -8_000,
+                it -> it.at(-7_500, () -> {
+                    it.shareNetwork(20_000);
+                    var partition = it.network.obstruct(
+                            (from, to, _) -> (from.peer().validator() <= 10)
+                                    != (to.peer().validator() <= 10),
+                            true);
+                    it.at(-5_500, partition::remove);
+                }));
+
+        assertThat(rush.waitMs(0.9, -2_000, END_MS)).isLessThan(130);
+    }
+
     @Test
     void sixThatHaveNoRoomCostOnlyRoundTrips() {
         Rush rush = run(-1_400, it -> it.full.addAll(it.machines.subList(0, 6)));

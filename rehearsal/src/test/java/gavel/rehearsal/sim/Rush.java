@@ -76,6 +76,9 @@ final class Rush implements SimulatedClient.Front {
     /** What a request costs a real validator's port. A handshake costs five times that, and a ping a quarter. */
     long requestNs;
 
+    /** What each packet costs a machine's network. */
+    private long packetNs;
+
     private final Dice dice = new Dice(1);
     private final Keys keys;
     private final Sale sale;
@@ -90,7 +93,7 @@ final class Rush implements SimulatedClient.Front {
     Rush() {
         Size size = new Size(21, 14, 1);
         keys = Keys.of(size);
-        network = new Network(agenda, new Weather(0, 0, 0, ONE_WAY_NS * 4 / 5, 2 * MS, MS, 2_000), dice.fork());
+        network = new Network(agenda, weather(ONE_WAY_NS * 4 / 5), dice.fork());
         witness = new Witness(keys, Set.of(), agenda);
         network.tap(witness);
         Scale standard = Stream.generate(() -> Scale.draw(dice))
@@ -214,7 +217,27 @@ final class Rush implements SimulatedClient.Front {
                     case REQUEST -> requestNs;
                 };
         freeAtNs.put(door, startNs + costNs);
+        sendPackets(door, job == Job.HANDSHAKE ? 17 : 3);
         agenda.at(startNs, () -> door.call(action));
+    }
+
+    /** From now on each packet costs so much, and ticks wait behind clients' packets as they do in a real machine. */
+    void shareNetwork(long eachPacketNs) {
+        packetNs = eachPacketNs;
+        long[] backlogsNs = machines.stream()
+                .mapToLong(door -> Math.max(0, freeAtNs.getOrDefault(door, 0L) - agenda.nowNs()))
+                .sorted()
+                .toArray();
+        network.change(weather(ONE_WAY_NS * 4 / 5 + backlogsNs[backlogsNs.length / 4]));
+        agenda.after(10 * MS, () -> shareNetwork(eachPacketNs));
+    }
+
+    private void sendPackets(Machine door, int count) {
+        freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + SHRINKAGE * count * packetNs);
+    }
+
+    private static Weather weather(long oneWayNs) {
+        return new Weather(0, 0, 0, oneWayNs, 2 * MS, MS, 2_000);
     }
 
     /** Every port takes nothing for so long. */
@@ -231,8 +254,13 @@ final class Rush implements SimulatedClient.Front {
             reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
         } else {
             taken.add(agenda.nowNs());
-            sender.notice().run();
-            validator.submit(sale.id(), entries, saysItIsSlow ? sender : new Sender(sender.connection(), true), reply);
+            Runnable notice = () -> {
+                sendPackets(door, 2);
+                sender.notice().run();
+            };
+            notice.run();
+            validator.submit(
+                    sale.id(), entries, new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}), reply);
         }
     }
 

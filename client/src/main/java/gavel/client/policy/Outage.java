@@ -1,0 +1,34 @@
+package gavel.client.policy;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One client's belief that the whole cluster is in trouble, and how long its bids then wait between requests. An outage
+ * leaves every client with bids, and if each asked as often as one bid may, the cluster would never get out of it.
+ */
+final class Outage {
+    /** Bids are back this soon after an outage of any length. */
+    private static final long LONGEST_GAP_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private long lastedNs;
+    private long seenNs;
+
+    /** A bid has been sent in vain for so long. */
+    void seen(long waitNs, long nowNs) {
+        lastedNs = Math.max(isOn(nowNs) ? lastedNs : 0, waitNs);
+        seenNs = nowNs;
+    }
+
+    void end() {
+        lastedNs = 0;
+    }
+
+    boolean isOn(long nowNs) {
+        return lastedNs > 0 && nowNs - seenNs < Patience.MEMORY_NS;
+    }
+
+    /** As long as the outage has lasted, but no more than half the time that is left, and no less than {@code leastNs}. */
+    long gapNs(long leastNs, long untilCloseNs) {
+        return Math.max(leastNs, Math.min(Math.min(lastedNs, LONGEST_GAP_NS), untilCloseNs / 2));
+    }
+}
