@@ -54,7 +54,7 @@ second beside the first. With 2 of 4 validators parted for 2 s, from 6 s before 
 
 That second was too long in a rush: after a partition of 2 s, links came back up to a second after it had healed. Attempts now follow each other
 after an eighth of the time spent dialling, from 250 ms to 1 s, and each is kept for a second. With 3 of 7 parted, the three links of one validator
-came back over 830 ms before, and over 60 ms after, in one run each. The rest of the long waits was the client's: it doubled its pauses while there was no quorum.
+came back over 830 ms before, and over 60 ms after, in one run each. The rest of the long waits came from [the clients' backlog](outages.md).
 
 ## A storm of handshakes
 

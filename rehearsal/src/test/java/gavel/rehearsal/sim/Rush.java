@@ -233,7 +233,7 @@ final class Rush implements SimulatedClient.Front {
     }
 
     private void sendPackets(Machine door, int count) {
-        freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + SHRINKAGE * count * packetNs);
+        freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + packetNs * SHRINKAGE * count);
     }
 
     private static Weather weather(long oneWayNs) {
