@@ -80,6 +80,9 @@ One account may now take two thirds of what it leaves there. With as much as it 
 With an eighth of the honest deposit they cost 57,000 bids. Room reserved by funds was not built: a client uses few validators, so most of each
 reservation would lie unused.
 
+The traders' benchmark then lost 3,500 withdrawals in a shard that was half empty. Its nine accounts were all large, so none passed a 200th of the
+median's funds, and an account that withdraws holds less and less. The least deposit now falls with the number of accounts, and a withdrawal goes by what it frees.
+
 ## An account's 200,000
 
 Near the limit each validator took an equal part of what was left every 500 ms. But the count comes from checked batches, and checking can be seconds

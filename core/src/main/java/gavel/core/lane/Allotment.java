@@ -61,8 +61,11 @@ final class Allotment {
     Optional<Reason> admit(EntryQueue.Sound sound, int index, int free) {
         int account = sound.arrival().source().account();
         Entries entry = sound.arrival().entry();
-        Optional<Reason> refusal = book.counts(sound.slot()) ? Optional.empty() : overreach(account, entry);
-        if (refusal.isEmpty() && !takeRoom(account, entry.depositCents(0), index, free)) {
+        long freed =
+                entry.change(0).map(change -> book.freedCents(account, change)).orElse(0L);
+        Optional<Reason> refusal = book.counts(sound.slot()) ? Optional.empty() : overreach(account, entry, freed);
+        if (refusal.isEmpty()
+                && !takeRoom(account, entry.depositCents(0), entry.isWithdrawal(0) ? freed : 0, index, free)) {
             return Optional.of(Reason.BUSY);
         }
         if (refusal.isEmpty()) {
@@ -74,7 +77,7 @@ final class Allotment {
 
     /** Charges an account for an entry of this validator's lane in an earlier boot, which the book has counted. */
     void chargeAgain(int account, int index) {
-        var _ = takeRoom(account, 0, index, Limits.entriesPerOwner(self));
+        var _ = takeRoom(account, 0, 0, index, Limits.entriesPerOwner(self));
     }
 
     /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
@@ -84,19 +87,22 @@ final class Allotment {
         }
     }
 
-    private boolean takeRoom(int account, long depositCents, int index, int free) {
+    private boolean takeRoom(int account, long depositCents, long withdrawnCents, int index, int free) {
         if (census == null || self.host().monotonicNs() - countedNs >= RECOUNT_NS) {
             countedNs = self.host().monotonicNs();
-            census = Census.of(bidders.get(), self.shard(), self.cluster().shards());
+            census = Census.of(
+                    bidders.get(),
+                    self.shard(),
+                    self.cluster().shards(),
+                    Limits.entriesIn(self.host().heapBytes()));
         }
         boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(account) > 0;
-        double stake = census.stake(book.heldCents(account) + depositCents, book.entryCount(account) + 1);
+        double stake =
+                census.stake(book.heldCents(account) + depositCents, book.entryCount(account) + 1, withdrawnCents);
         return room.take(account, funded, stake, index == 0 ? FIRST_ENTRYS_WEIGHT : 1, free, census.accounts());
     }
 
-    private Optional<Reason> overreach(int account, Entries entry) {
-        long freed =
-                entry.change(0).map(change -> book.freedCents(account, change)).orElse(0L);
+    private Optional<Reason> overreach(int account, Entries entry, long freed) {
         long free = bidders.get().fundsCents(account) - heldCents.applyAsLong(account) + freed;
         int left = Limits.ENTRIES_PER_ACCOUNT - book.entryCount(account);
         // At its limit an account can still take back a bid that holds money.

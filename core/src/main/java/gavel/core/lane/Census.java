@@ -11,29 +11,39 @@ import java.util.stream.IntStream;
  * @param realDepositCents the least that an account's entries must hold, on average, for it to count as a large trader
  */
 record Census(int accounts, long realDepositCents) {
-    /** An ordinary account could afford this many such deposits. A standard day's makes about a dozen bids. */
+    /**
+     * An ordinary account could afford this many such deposits, and a standard day's makes about a dozen bids. Where accounts
+     * are few they are all large, and it is an equal part of the shard.
+     */
     private static final int DEPOSITS_IN_MEDIAN_FUNDS = 200;
 
     /** Enough for a median, and few enough not to hold up a tick. */
     private static final int SAMPLE = 1_000;
 
-    static Census of(Bidders bidders, int shard, int shards) {
+    static Census of(Bidders bidders, int shard, int shards, int room) {
         int step = Math.max(1, bidders.count() / shards / SAMPLE);
-        return of(IntStream.iterate(0, account -> account < bidders.count(), account -> account + step)
-                .filter(account -> bidders.shard(account) == shard)
-                .mapToLong(bidders::fundsCents)
-                .toArray());
+        return of(
+                IntStream.iterate(0, account -> account < bidders.count(), account -> account + step)
+                        .filter(account -> bidders.shard(account) == shard)
+                        .mapToLong(bidders::fundsCents)
+                        .toArray(),
+                room / step);
     }
 
-    static Census of(long[] fundsCents) {
+    /** @param room the entries that these accounts share */
+    static Census of(long[] fundsCents, int room) {
         long[] funded =
                 Arrays.stream(fundsCents).filter(cents -> cents > 0).sorted().toArray();
         long medianCents = funded.length == 0 ? 0 : funded[funded.length / 2];
-        return new Census(fundsCents.length, Math.max(1, medianCents / DEPOSITS_IN_MEDIAN_FUNDS));
+        int deposits = Math.max(DEPOSITS_IN_MEDIAN_FUNDS, room / Math.max(1, fundsCents.length));
+        return new Census(fundsCents.length, Math.max(1, medianCents / deposits));
     }
 
-    /** @param heldCents what its {@code entries} in this auction have put down, in any lanes */
-    double stake(long heldCents, int entries) {
-        return (double) heldCents / entries / realDepositCents;
+    /**
+     * @param heldCents what its {@code entries} in this auction have put down, in any lanes
+     * @param withdrawnCents the deposit that this entry withdraws. It stands behind the entry, or the last withdrawals would find no room
+     */
+    double stake(long heldCents, int entries, long withdrawnCents) {
+        return Math.max((double) heldCents / entries, (double) withdrawnCents) / realDepositCents;
     }
 }

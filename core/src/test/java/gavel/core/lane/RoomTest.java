@@ -38,7 +38,7 @@ class RoomTest {
 
     private int busyAnswers;
     private List<OwnLanes> up = List.of();
-    private Census census = Census.of(fundsCents);
+    private Census census = Census.of(fundsCents, Limits.ENTRIES_PER_SHARD);
 
     private final class OwnLanes {
         final Room room = new Room(CAPACITY);
@@ -48,7 +48,7 @@ class RoomTest {
         /** A lone bid brings its batch and another to record it. In a rush the next batch does that. */
         boolean take(int account, long depositCents, int bidsInABatch) {
             boolean first = taken % bidsInABatch == 0;
-            double stake = census.stake(heldCents[account] + depositCents, entries[account] + 1);
+            double stake = census.stake(heldCents[account] + depositCents, entries[account] + 1, 0);
             if (free <= 0
                     || !room.take(
                             account,
@@ -132,6 +132,17 @@ class RoomTest {
         }
     }
 
+    /** Each of nine accounts has the funds for 10,000 bids, so the median says nothing against any of them. */
+    @Test
+    void inAShardOfFewAccountsAllCanBidRepriceAndWithdrawAsLargeTraders() {
+        long[] funds = new long[9];
+        Arrays.fill(funds, 10_000 * DEPOSIT_CENTS);
+        Census few = Census.of(funds, 260_000);
+        assertThat(few.stake(10_000 * DEPOSIT_CENTS, 20_000, 0)).isGreaterThan(1);
+        assertThat(few.stake(DEPOSIT_CENTS, 30_000, DEPOSIT_CENTS)).isGreaterThan(1);
+        assertThat(few.stake(0, 1, 0)).isZero();
+    }
+
     /** The busiest trader sends a twentieth of the bids, and each has the funds for its part. */
     private void begin(int validators, int bids, long greedyCents) {
         up = Stream.generate(OwnLanes::new).limit(validators).toList();
@@ -145,7 +156,7 @@ class RoomTest {
             fundsCents[trader] = (long) (DEPOSIT_CENTS * bids * Math.pow(trader + 1, -0.89) / sum);
         }
         Arrays.fill(fundsCents, TRADERS, fundsCents.length, greedyCents);
-        census = Census.of(fundsCents);
+        census = Census.of(fundsCents, Limits.ENTRIES_PER_SHARD);
     }
 
     private int refusedOf(int bids, int bidsInABatch) {
