@@ -33,7 +33,7 @@ other thread. So the count of vector operations is what matters, and the overhea
 | two threads, at a niceness of 10 (two runs) | 822967a8 | 336, 339 | 30, 31 | 361, 477 | 10,518, 8,855 | 2.8, 3.0 |
 | leave a quarter of the machine idle | fb2b1f89 | 294 | 11 | 136 | 36 | 2.5 |
 | the same with the new kernel, and 40,000 readers waiting | ca63cc67 | 290 | 10 | 119 | 0 | 2.6, and 2.4 at the validators |
-| **leave 16% idle** | | 321 | 12 | 125 | 0 | 1.7 |
+| **leave 16% idle** | 9f55fd98 | 321 | 12 | 125 | 0 | 1.7 |
 
 Each row is one run but the second, which left a twelfth of the machine idle. The third also has a cheaper transport for bids, which alone had
 given 3.5 s, and the changes below. The last two also have cheaper ticks. In the last, the worst second's 99.9% wait was 193 to 278 ms on
@@ -75,6 +75,10 @@ all, which the last run nearly had: its close entry came at 0.21 s, the unlock a
 
 With exactly 14 up, every chunk needs every machine. When 7 vanished 3 s before the close, receipts left nothing for share work. Thirteen
 machines had done their part 3.0 s after the close, and one that had lost half of its cores took until 7.6 s. Results came at 9.5 s.
+
+With one of exactly 14 back from missing the rush, results took 16.2 s. Before the read-ahead and the new kernel they took 20.9 s, and 28.8 on a machine
+with a noisy neighbour. The validator had reported after 5.1 s, and had the batches at 13.6. In a profile of that stretch its cores were
+nearly full: fetching and storing, the compiler, the collector and first touches of memory. The other thirteen waited.
 
 ## Counted and not built
 

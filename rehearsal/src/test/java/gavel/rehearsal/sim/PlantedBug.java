@@ -313,7 +313,6 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("an opener that hears those whom it has not asked", PROGRESS, 5, 41)
                     .on("relay")
                     .in("core.opening.AnswerCollector", "return askedNs.containsKey(validator);", "return true;")
-                    .in("core.opening.AnswerCollector", "if (!hasAsked(spare)", "if (!askedNs.containsKey(spare)")
                     .in("core.opening.AnswerCollector", "&& !hasAsked(spare)", "&& !askedNs.containsKey(spare)")
                     .in(
                             "core.opening.Attempt",
