@@ -48,6 +48,21 @@ The first four were made together, so only their sum is measured: 24.7 s to 0.9 
 The optimising compiler did not help the command line: on a busy machine it doubled the processor time and shortened nothing.
 libsodium's WebAssembly was not tried, because it loads asynchronously and `new Sealer` does not.
 
+## A second look
+
+Three changes were made together: an instruction is checked once if the folder has not changed, the sender no longer wakes for each receipt, and the
+ahead-of-time cache records the file commands too. The client's transport changed at the same time. In turn with daa1f7b, three runs each, by the median:
+
+| | before | after |
+| --- | --- | --- |
+| `Trader`, 5,000 new: first, third | 1,764, 658 | 1,359, 497 |
+| `Bidding`, 5,000 already sealed: first, third | 805, 297 | 536, 183 |
+| command line, re-price and withdraw 10,000 | 3,725, 3,319 | 3,102, 2,895 |
+
+So about two thirds of `Trader`'s gain is the transport's. Its first call cannot take 500 ms while a new JVM needs 536 to send sealed entries.
+The command line's profile is flat: 0.8 s to start, 0.25 s for the file, 0.9 s in the folder, 0.4 s to seal, and 0.8 s to send, of which 0.3 s checks
+Merkle paths, since the quick compiler has no instruction for SHA-256. A large young generation saved 24 collections and no time.
+
 ## Questions in the rush
 
 A bid is one request. The account takes 7 more and the comparison with the cluster 14. An old answer about the account may only let an
