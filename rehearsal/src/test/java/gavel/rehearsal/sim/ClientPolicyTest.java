@@ -90,12 +90,9 @@ class ClientPolicyTest {
 
     @Test
     void aClusterThatTurnsVerySlowTakesFewOfTheCopies() {
-        Rush rush = run(-1_900, it -> {
-            it.at(-1_700, () -> it.network.change(slow(60)));
-            it.at(-800, () -> it.network.change(slow(10)));
-        });
+        Rush rush = run(-1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
 
-        assertThat(rush.waitMs(0.5, -1_700, -1_100)).isGreaterThan(300);
+        assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(300);
         assertThat(rush.takenForEachBid()).isLessThan(1.3);
     }
 
