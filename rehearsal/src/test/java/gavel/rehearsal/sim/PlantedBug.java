@@ -58,6 +58,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "rehearsal.sim.check.AckWatch",
                             "lanes.requireTrueStamp(shard, claim, what); if (logged == null && !withReport) {",
                             "if (false) {")
+                    .in("rehearsal.sim.check.AckWatch", "if (withReport) {", "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
             bug("a vote before fsync", LOST_OR_FORKED, 32, 51)
                     .on("POWER_CUT")
