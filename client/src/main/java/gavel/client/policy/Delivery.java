@@ -336,7 +336,7 @@ public final class Delivery {
             servedNs = attempt.repliedNs;
             route.pardon();
             attempt.measure();
-            if (servedNs - attempt.sentNs <= routes.trustNs() / 2) {
+            if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
             }
         }
