@@ -32,6 +32,8 @@ was missed. At 26 µs for a packet, 1,892 of 3,900 were, so a cluster with littl
 | frames, and pauses of at most 1 s | 47,694 | 10,134 ms | 1,091, 1,717 ms | 5.5 s |
 | the same with `Outage` | 0 | 7,291 ms | 115, 159 ms | 3.8 s |
 
+That run ended an outage only at a receipt within 145 ms. It now ends at one within 290, which the model shows no worse, since with seven validators gone few are quicker.
+
 ## What is left open
 
 - Bids from the outage still wait up to 7 s, though it lasts 2. Sending all of a client's waiting bids in one request would shorten that.

@@ -60,7 +60,7 @@ Each row is one whole day on separate machines, and counts bids due up to 1 s be
 
 The margin is thin: the earliest bid to be missed in the last row was due 850 ms before the close. The storm still took half a core for
 handshakes, 0.4 for HTTP and about 0.3 in the tunnel, and the load machines, which also played the strangers, were nearly full. A run at 045b82f had a rush wait
-of 409 ms, but its load processes ran out of files and never filled a validator, so it does not count.
+of 409 ms, but its load processes ran out of files and never filled a validator, so it does not count. The turns for strangers' frames, and the client's present policy, came after the last row.
 
 With 200 readers and heaps of 200 MB on one busy machine, the median wait went from 242 ms to 143 and 44 in two runs. The worst second was
 1.3 s before, and 3.3 and 1.1 s after. In the run whose waits I listed, the long ones came in the flood's first ten seconds, and in the other the collector was then copying its waiting requests.
