@@ -125,7 +125,11 @@ cost three packets each and no work in the core, and the median stayed near 200 
 noisiest survivors ticked every 41 ms. The same refusal lets a bid's first validator turn it away when it alone is behind.
 
 The slowest bids left were those whose validator died after its notice. Their copies waited about 270 ms on the dead owner's batch before they were
-proposed. They no longer wait on a silent owner, and that has not been timed with seven gone.
+proposed. They no longer wait on a silent owner, which has not been timed by itself.
+
+**A later build (c56d6f1) gave 2,136 ms and missed 8,581 bids on the same case**, so 603 ms is not a figure for every build. That one had no
+brake on share work, and its survivors used 3.3 cores after the fault against 2.6, of which 0.7 was share work against 0.1. It also had
+the pacing of bids in an outage, and its load hosts dialled five times as often. The two causes were not run apart.
 
 | other cases, on a quarter of a day | before | after: the worst second of the last 15 | target |
 | --- | --- | --- | --- |
