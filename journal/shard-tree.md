@@ -44,7 +44,7 @@ Those are single runs of one shard of 21 unless they say otherwise.
 
 | what was seen | cause | change | after |
 | --- | --- | --- | --- |
-| On 4 shards, 14 of the first shard's 21 never finished warming up | Each read of an auction makes the first shard confirm the log, in up to 100 rounds a second for each process. The rehearsal's own hosts polled for the listing | 2b52961: steady reads share a round every 40 ms, and the rehearsal asks only when the log has moved | WARM |
+| On 4 shards, 14 of the first shard's 21 never finished warming up | Each read of an auction makes the first shard confirm the log, in up to 100 rounds a second for each process. The rehearsal's own hosts polled for the listing | 2b52961: steady reads share a round every 40 ms, and the rehearsal asks only when the log has moved | on 8 shards, all 168 finished |
 | Checking 21 cuts took 44 to 56 ms of each core thread, on four cores too | Every process made one | ad72f1f: five go first and share the attestation, and `Cut.covers` is one pass | 12 to 16 ms |
 | The cut was attested after 260 ms and logged after 1,120 | Probes every 50 ms filled the core, and the log passed over a slow leader and then the next. Meanwhile every process kept sending owners certificates to record, which cost 60 to 76 ms to verify | 3b967f2: probes follow the round trip, lateness is relative to it, and nobody is reminded after the close | 200 and 340 ms, with no change of leader. They were not timed apart, and the day was shorter, with the same peak |
 | With only 37,500 bids, the shard held its cut after 1.7 s | 16,000 were in chunks that were not yet whole | 6c3f887: quiet lanes' ends are shared in the last 5 s | held after 0.88 s against 1.21 without, and results 1.5 s against 1.9, in turn on the same machines |
@@ -55,6 +55,20 @@ largest gain of all on one core.
 
 With 375,000 bids, ticks at least 32 ms apart gave a median wait of 135 ms, a rush wait of 539 and results in 5.5 s. At 64 ms they gave 173, 428 and 5.2 s, on
 other machines. Only the median differs by more than two runs do, so the shorter spacing stays.
+
+## The standard day
+
+| shards | commit | median wait | rush wait | missed | close entry | results | in every shard |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | daa1f7b, before all this | 212 ms | 1,657 ms | 258 | 0.97 s | 8.9 s | 11.1 s |
+| 8 | 061a7a6 | 134 ms | 465 ms | 0 | 0.60 s | 4.9 s | 5.0 s |
+
+The later commit also has quicker ticks, a quicker opening and another client. On 8 shards the first shard held its cut after 3.2 s, where three with as many bids took 1.5 to
+2.1 s. Its opening got 24% of a core in the first 1.5 s and theirs 27 to 31%. The log was about 50 ms of its core thread, and its machines lost more to their
+neighbours. That does not explain a factor of two, and the cause was not found. If it is the log, giving the first shard fewer accounts is the next thing to build.
+
+The floor for results on one core is the share work that the last seconds leave. A bid costs each process about 35 µs, the opening gets 35 to 40% of the
+core, and in the rush ticks and the tunnels leave it almost nothing. So 50,000 bids in the last 5 s of one of 4 shards take over 4 s after the close.
 
 ## An upgrade with several shards
 
