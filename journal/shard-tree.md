@@ -67,8 +67,8 @@ The later commit also has quicker ticks, a quicker opening and another client. O
 2.1 s. Its opening got 24% of a core in the first 1.5 s and theirs 27 to 31%. The log was about 50 ms of its core thread, and its machines lost more to their
 neighbours. That does not explain a factor of two, and the cause was not found. If it is the log, giving the first shard fewer accounts is the next thing to build.
 
-The floor for results on one core is the share work that the last seconds leave. A bid costs each process about 35 µs, the opening gets 35 to 40% of the
-core, and in the rush ticks and the tunnels leave it almost nothing. So 50,000 bids in the last 5 s of one of 4 shards take over 4 s after the close.
+The floor for results on one core is the share work that the last seconds leave. A bid costs each process about 40 µs, the opening gets 35 to 40% of the
+core, and in the rush ticks and the tunnels leave it almost nothing. So 50,000 bids in the last 5 s of one of 4 shards take about 5 s after the close.
 
 ## An upgrade with several shards
 
