@@ -214,4 +214,5 @@ The second shows only between an aim's receipt and the next votes, which move ev
 In a profile of 300 days, two thirds of the time was cryptography and the checks took under a twentieth. Proofs of blinds were
 30%: every process checked each one, and a `bad_blind` liar made a new one at each resend. A program now remembers its last 1,024
 verdicts on them, which the processes of a simulated day share, and the liar keeps one for each peer. They are now 3%.
+On a 4-core machine of its own, 342 days then took 983 core-seconds with the compiler's warm-up, or 80 core-hours for 100,000.
 Signatures are the largest part left, at 21%. Remembering those too would put a lookup on a validator's busiest path, so it was not built.

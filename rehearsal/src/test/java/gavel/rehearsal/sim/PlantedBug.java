@@ -76,8 +76,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a vote after the seal, once the clock is set back",
                             "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")",
-                            4,
-                            16)
+                            27,
+                            4)
                     .on("SET_BACK")
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
             bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT, 3, 4)
@@ -98,7 +98,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
-            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 161, 173)
+            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 54, 161)
                     .on("fork")
                     .in(
                             "core.lane.Lane",
@@ -132,7 +132,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "Math.min(java.util.Arrays.stream(timesNs).max().orElse(0), Long.MAX_VALUE / 2)"),
             bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME, 4, 19)
                     .in("core.lane.Voter", "Math.max(floorNs, replica.ackedNs())", "0"),
-            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 23, 19)
+            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 217, 23)
                     .on("clocks set back")
                     .in(
                             "core.lane.Inheritance",
@@ -154,12 +154,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "record.number() <= lane.height() && record.stampNs()"),
             bug("a report of tips alone", RECEIPTS_ARE_REVEALED, 1, 3)
                     .in("core.lane.Tips", "replica.claims()", "List.of()"),
-            bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED, 5, 3)
+            bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED, 39, 5)
                     .in(
                             "core.lane.Voter",
                             "replica.claim(claim);",
                             "if (!of(lane).records.reaches(claim)) { replica.claim(claim); }"),
-            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 13, 24)
+            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 3, 13)
                     .in(
                             "core.lane.Lane",
                             "claims.removeIf(recorded::reaches);",
@@ -173,7 +173,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lane",
                             "stampNs = recorded.of(number).orElseThrow().stampNs()",
                             "stampNs = recorded.of(number).map(Stamp::stampNs).orElseGet(() -> tip().orElseThrow().stampNs())"),
-            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED, 17, 99)
+            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED, 119, 17)
                     .on("false_cuts")
                     .in(
                             "core.close.CutMaker",
@@ -183,13 +183,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.close.CutMaker",
                             ".toList(), self.cluster().quorum())",
                             ".toList(), self.cluster().quorum() - 1)"),
-            bug("a cut attested whatever its stamps cover", RECEIPTS_ARE_REVEALED, 99, 157)
+            bug("a cut attested whatever its stamps cover", RECEIPTS_ARE_REVEALED, 3, 99)
                     .on("false_cuts")
                     .in("protocol.close.Cut", "&& points.get(above).stampNs() <= point.stampNs()", ""),
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 22)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),
-            bug("votes and acks that name no other boot", LOST_OR_FORKED, 885, 1155)
+            bug("votes and acks that name no other boot", LOST_OR_FORKED, 2772, 885)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Voter",
@@ -210,7 +210,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()));",
                             ""),
-            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 204, 523)
+            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 46, 204)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Inheritance",
@@ -225,7 +225,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 32, 46)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
-            bug("one lost disk too many", LOST_OR_FORKED, 523, 634)
+            bug("one lost disk too many", LOST_OR_FORKED, 1144, 523)
                     .on("fork.*amnesia")
                     .in(
                             "rehearsal.sim.Fleet",
@@ -276,7 +276,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Vouchers",
                             "sorted.length - self.cluster().overlap()",
                             "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
-            bug("a word past a bad signature", FORGERY_COUNTS, 95, 149)
+            bug("a word past a bad signature", FORGERY_COUNTS, 163, 95)
                     .on("WORTH_VOUCHING")
                     .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
             bug("one witness too few", MISLED, 53, 119)
