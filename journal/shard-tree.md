@@ -61,11 +61,12 @@ other machines. Only the median differs by more than two runs do, so the shorter
 | shards | commit | median wait | rush wait | missed | close entry | results | in every shard |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 4 | daa1f7b, before all this | 212 ms | 1,657 ms | 258 | 0.97 s | 8.9 s | 11.1 s |
+| 4 | 061a7a6 | 141 ms | 522 ms | 0 | 0.41 s | 6.4 s | 6.6 s |
 | 8 | 061a7a6 | 134 ms | 465 ms | 0 | 0.60 s | 4.9 s | 5.0 s |
 
 The later commit also has quicker ticks, a quicker opening and another client. On 8 shards the first shard held its cut after 3.2 s, where three with as many bids took 1.5 to
-2.1 s. Its opening got 24% of a core in the first 1.5 s and theirs 27 to 31%. The log was about 50 ms of its core thread, and its machines lost more to their
-neighbours. That does not explain a factor of two, and the cause was not found. If it is the log, giving the first shard fewer accounts is the next thing to build.
+2.1 s. Its opening got 24% of a core in the first 1.5 s and theirs 27 to 31%. The log was about 50 ms of its core thread, and its machines were slower: they took up to
+128 s to warm up, and those of two other shards 78. Whether that is all of it is not known. If it is the log, giving the first shard fewer accounts is the next thing to build.
 
 The floor for results on one core is the share work that the last seconds leave. A bid costs each process about 40 µs, the opening gets 35 to 40% of the
 core, and in the rush ticks and the tunnels leave it almost nothing. So 50,000 bids in the last 5 s of one of 4 shards take about 5 s after the close.
