@@ -66,7 +66,7 @@ other machines. Only the median differs by more than two runs do, so the shorter
 
 The later commit also has quicker ticks, a quicker opening and another client. On 8 shards the first shard held its cut after 3.2 s, where three with as many bids took 1.5 to
 2.1 s. Its opening got 24% of a core in the first 1.5 s and theirs 27 to 31%. The log was about 50 ms of its core thread, and its machines were slower: they took up to
-128 s to warm up, and those of two other shards 78. Whether that is all of it is not known. If it is the log, giving the first shard fewer accounts is the next thing to build.
+128 s to warm up, and those of two other shards 78. Whether that is all of it is not known. On 4 shards the first was the quickest. If it is the log, giving the first shard fewer accounts is the next thing to build.
 
 The floor for results on one core is the share work that the last seconds leave. A bid costs each process about 40 µs, the opening gets 35 to 40% of the
 core, and in the rush ticks and the tunnels leave it almost nothing. So 50,000 bids in the last 5 s of one of 4 shards take about 5 s after the close.
