@@ -89,6 +89,13 @@ class ClientPolicyTest {
     }
 
     @Test
+    void aClientWhoseConnectionsAllLeadToFullValidatorsFindsAnother() {
+        Rush rush = run(-6_000, it -> it.full.addAll(it.machines.subList(0, 7)));
+
+        assertThat(rush.waitMs(1, -6_000, END_MS)).isLessThan(2_000);
+    }
+
+    @Test
     void aClusterThatTurnsVerySlowTakesFewOfTheCopies() {
         Rush rush = run(-1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
 
