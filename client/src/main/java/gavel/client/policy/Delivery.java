@@ -207,9 +207,14 @@ public final class Delivery {
         long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         boolean mayDial = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0;
         // So few may be liars or out of room, and an open connection would always be preferred to a new one.
-        boolean cornered = busy.size() > 0 && busy.size() <= routes.expendable() && routes.best(busy, Route::isLinked).isEmpty();
+        boolean cornered = busy.size() > 0
+                && busy.size() <= routes.expendable()
+                && routes.best(busy, Route::isLinked).isEmpty();
         if (holders <= routes.expendable()) {
-            send(1, holders > 0 ? (nowNs - startNs) / 2 : 0, route -> cornered ? !route.isLinked() : mayDial || route.isLinked());
+            send(
+                    1,
+                    holders > 0 ? (nowNs - startNs) / 2 : 0,
+                    route -> cornered ? !route.isLinked() : mayDial || route.isLinked());
         }
         askedNs = nowNs;
         waitInOutage();
