@@ -88,6 +88,15 @@ median's funds, and an account that withdraws holds less and less. The least dep
 Near the limit each validator took an equal part of what was left every 500 ms. But the count comes from checked batches, and checking can be seconds
 behind, so the same part was given again and again. A validator now takes a new part only once it has counted what the others admitted beside its last one.
 
+## Six full lanes on separate machines
+
+With six greedy accounts and six full lanes, whole days missed 375, 223 and 1,785 bids. The first guess was that the busiest traders ran out of room, since
+the busiest load hosts missed most. A trace showed 147 accounts whose few connections all led to full validators. A busy connection ranked above a new
+one, so they asked only those until the close. A client that is cornered like that now dials another validator.
+
+Results took 12 to 16 s. The liars record nothing, so their million entries get all their share work after the close. A limit on unrecorded entries
+was not built, because liars could as well fill their lanes in the last seconds.
+
 ## What is not solved
 
 - A hundred accounts that put down as much as the hundred busiest traders cannot be told from them, and 200 times 75,000 fits no shard.
