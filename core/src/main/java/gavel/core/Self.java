@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** This process as all of its state machines see it: who it is, whom it hears, and whether it may vote yet. */
 public final class Self {
+    private static final long STRAINED_NS = Duration.ofMillis(200).toNanos();
+
     private static final int GOING_FIRST = 5;
 
     private final Cluster cluster;
@@ -44,6 +46,15 @@ public final class Self {
     /** How long the oldest batch of its own lane had waited for its receipts at the last look. For any thread. */
     public long unackedNs() {
         return unackedNs;
+    }
+
+    /**
+     * Whether work that can wait should. Receipts are very slow, or so few validators are left that this one's delays
+     * would be everyone's.
+     */
+    public boolean isStrained() {
+        int fewLeft = cluster.quorum() + (cluster.size() - cluster.quorum()) / 3;
+        return unackedNs > STRAINED_NS || (unackedNs > 0 && liveness.heardWithin(STRAINED_NS / 2) <= fewLeft);
     }
 
     public void unackedFor(long ns) {

@@ -135,7 +135,7 @@ public final class Opening {
         parts.turns().refresh();
         boolean yields = !parts.turns().closed()
                 && self.host().wallNs() >= auction.listing().closeNs() - LAST_NS;
-        parts.jobs().limit(yields ? self.host().spareWorkers() : Integer.MAX_VALUE);
+        parts.jobs().limit(!yields ? Integer.MAX_VALUE : self.isStrained() ? 0 : self.host().spareWorkers());
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();

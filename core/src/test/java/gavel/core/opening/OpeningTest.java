@@ -222,6 +222,19 @@ class OpeningTest {
     }
 
     @Test
+    void anIdleMachineWhoseReceiptsAreSlowDoesNoShareWorkInTheLastSeconds() {
+        all.living().forEach(member -> member.self.unackedFor(ofMillis(300).toNanos()));
+        all.tamper = sent -> sent.message() instanceof Ask ? null : sent;
+        all.agenda.runFor(Day.CLOSE.minusMillis(4_900));
+        all.tamper = sent -> sent;
+        all.agenda.runFor(ofSeconds(4));
+        assertThat(all.sent(Shared.class)).isEmpty();
+        all.living().forEach(member -> member.self.unackedFor(0));
+        all.agenda.runFor(ofMillis(300));
+        assertThat(all.sent(Shared.class)).isNotEmpty();
+    }
+
+    @Test
     void aFullMachineDoesShareWorkEarlierInTheDay() {
         all.living().forEach(member -> member.host.fill());
         all.agenda.runFor(ofSeconds(1));
