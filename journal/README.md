@@ -12,8 +12,10 @@ entry names only the commit that made a change, its parent has the design that l
 | [Other ways to open](opening-alternatives.md) | blinded shares stay, against withheld shares, a one-use key and a key for each lot |
 | [Less work for each bid](less-work-for-each-bid.md) | 14 members and 7 witnesses do a chunk's work, and the rest take their signed word |
 | [A faster, simpler opening](faster-opening.md) | idle cores work ahead, and one rule decides who takes over a chunk |
+| [Share work in spare time](spare-time.md) | what a bid costs, why niceness does not protect receipts, and balancing the end |
 | [Proving a blind](proved-blinds.md) | the log takes a blind only with a cut-and-choose proof |
 | [The curve kernel](curve-kernel.md) | our own arithmetic on the Vector API, in place of libsodium |
+| [Five limbs](wide-limbs.md) | on 512-bit vectors each column of a product is summed twice, in doubles and in longs |
 | [Cheaper arithmetic](cheaper-arithmetic.md) | savings inside the kernel that change no format |
 | **Bids, the close and the result** | |
 | [Slots and lanes](slots-and-lanes.md) | a slot is the bid's hash, and each validator has its own chain of batches |
@@ -28,11 +30,14 @@ entry names only the commit that made a change, its parent has the design that l
 | [Refilling](refill.md) | a new disk opens each settled auction again |
 | [One fetcher](one-fetcher.md) | one loop asks peers, and takes any verified reply however late |
 | [Scaling out](scale-out.md) | what broke first with many shards, and why cuts are offered and not pushed |
+| [A tree of shards](shard-tree.md) | what grew with the number of shards, and the tree that ended it |
+| [The last receipts](last-receipts.md) | they come with the reports, from any validator |
 | **The process** | |
 | [The store](store.md) | RocksDB with blob files, behind one writer |
 | [The write-ahead log](write-ahead-log.md) | a ring file of our own replaces RocksDB's log |
 | [Around the tick](around-the-tick.md) | the sync, thread crossings, signatures, encoding and HTTP, each against its roofline |
 | [The transport](transport.md) | Netty, with two links to each peer and an inbox for each validator |
+| [Frames](frames.md) | the Java client's requests leave HTTP, and what a bid and a connection cost |
 | [Strangers](strangers.md) | who gives way when a validator is full, and how reads yield to bids |
 | [Ordinary hosts](ordinary-hosts.md) | addresses, native libraries, certificates, the metrics' port and early seals |
 | [Workers](workers.md) | a pool for each priority |
@@ -40,6 +45,7 @@ entry names only the commit that made a change, its parent has the design that l
 | [Warming up](warm-up.md) | practice auctions after each start |
 | **Clients** | |
 | [The client's policy](client-policy.md) | a notice tells a dead validator from a slow cluster, and copies go in waves |
+| [Outages](outages.md) | clients pace their bids after an outage |
 | [Placing each bid once](trader-store.md) | a bid is known by its lot, amount and reference |
 | [What a trader meant](what-a-trader-meant.md) | further bids, late retries, funds across auctions and old copies of a folder |
 | [An account's own entries](own-entries.md) | an account asks a quorum for the entries that its folder lacks |
@@ -59,7 +65,6 @@ entry names only the commit that made a change, its parent has the design that l
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |
 | [Rounds](rounds.md) | the beat quickens only near the close, and the cut gives the last batch its receipts |
-| [The last receipts](last-receipts.md) | any validator can give those receipts |
 | [The peak](the-peak.md) | clients ping less, and share work stops while rounds are slow |
 | [Overload](overload.md) | a noisy account waits behind itself, and a full validator refuses before it checks |
 | [Hedging](hedging.md) | a ping tells a silent validator from a slow one |

@@ -113,7 +113,10 @@ final class Checker implements FirmLanes {
     /** Starts jobs for whatever is firm and unchecked. */
     void advance() {
         restampWholeLanes();
-        while (jobs < (self.isStrained() && !awaited.getAsBoolean() ? 1 : self.host().workers())) {
+        while (jobs
+                < (self.isStrained() && !awaited.getAsBoolean()
+                        ? 1
+                        : self.host().workers())) {
             Load load = take();
             if (load.isEmpty()) {
                 return;

@@ -135,7 +135,11 @@ public final class Opening {
         parts.turns().refresh();
         boolean yields = !parts.turns().closed()
                 && self.host().wallNs() >= auction.listing().closeNs() - LAST_NS;
-        parts.jobs().limit(!yields ? Integer.MAX_VALUE : self.isStrained() ? 0 : self.host().spareWorkers());
+        parts.jobs()
+                .limit(
+                        !yields
+                                ? Integer.MAX_VALUE
+                                : self.isStrained() ? 0 : self.host().spareWorkers());
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();
