@@ -216,3 +216,9 @@ In a profile of 300 days, two thirds of the time was cryptography and the checks
 verdicts on them, which the processes of a simulated day share, and the liar keeps one for each peer. They are now 3%.
 On a 4-core machine of its own, 342 days then took 983 core-seconds with the compiler's warm-up, or 80 core-hours for 100,000.
 Signatures are the largest part left, at 21%. Remembering those too would put a lookup on a validator's busiest path, so it was not built.
+
+## Sweeps while the bid path was made faster
+
+Short runs of new seeds, from 1000001, followed each change from 22cb77e to 7f0782c8. They finished 10,458 days and found
+[two faults](tick-review.md#the-second-review). One hung five days of a run that was then stopped, and the other failed four, all of 2 of 3.
+After both fixes, 3,865 days passed, and so did 1,500 chosen for being 2 of 3 or 3 of 5.

@@ -67,8 +67,8 @@ all of them at once, and liars could send it 1.5 GB.
 ## The second review
 
 The changes for speed and for many shards that followed daa1f7b were read by someone who wrote none of them, for lost or demoted
-bids, leaks, wrong results and stalls. It covered the diffs of `core`, `protocol` and `crypto` up to 2d2b0420, and not the node or
-the clients. Reading found no fault. The simulator, which ran beside it, found two in code that had not been read yet.
+bids, leaks, wrong results and stalls. It covered the diffs of `core`, `protocol` and `crypto` up to a722e7bd, and not the node or
+the clients. Reading found no fault. The simulator, which ran beside it, found two.
 
 | what could happen | the fix | shown by |
 | --- | --- | --- |
