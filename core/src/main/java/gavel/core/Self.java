@@ -53,7 +53,7 @@ public final class Self {
      * would be everyone's.
      */
     public boolean isStrained() {
-        int fewLeft = cluster.quorum() + (cluster.size() - cluster.quorum()) / 3;
+        int fewLeft = Math.min(cluster.size() - 1, cluster.quorum() + (cluster.size() - cluster.quorum()) / 3);
         return unackedNs > STRAINED_NS || (unackedNs > 0 && liveness.heardWithin(STRAINED_NS / 2) <= fewLeft);
     }
 
