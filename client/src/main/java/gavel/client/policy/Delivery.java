@@ -59,6 +59,7 @@ public final class Delivery {
     private ValidatorSet tried = ValidatorSet.NONE;
 
     private ValidatorSet busy = ValidatorSet.NONE;
+    private ValidatorSet refusers = ValidatorSet.NONE;
     private Timer timer = Timer.NONE;
     private int waves;
     private int turnedAway;
@@ -203,13 +204,15 @@ public final class Delivery {
             return;
         }
         long nowNs = transport.monotonicNs();
-        tried = ValidatorSet.NONE;
+        // A refusal is quick and earns no blame, so its sender would otherwise be the best choice every time.
+        tried = refusers;
         long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
         boolean mayDial = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0;
         // So few may be liars or out of room, and an open connection would always be preferred to a new one.
-        boolean cornered = busy.size() > 0
+        boolean cornered = (busy.size() > 0 || refusers.size() > 0)
                 && busy.size() <= routes.expendable()
-                && routes.best(busy, Route::isLinked).isEmpty();
+                && routes.best(busy, route -> route.isLinked() && !refusers.has(route.validator))
+                        .isEmpty();
         if (holders <= routes.expendable()) {
             send(
                     1,
@@ -333,6 +336,9 @@ public final class Delivery {
         long nowNs = transport.monotonicNs();
         Parcels.Findings found =
                 parcels.hear(route.validator, attempt.asked, answers, nowNs - startNs < LISTING_LAG_NS);
+        if (found.refused) {
+            refusers = refusers.with(route.validator);
+        }
         if (found.failed || found.pending || (found.retryAfterMs >= 0 && !attempt.choosy)) {
             turnedAway++;
             noteTrouble();

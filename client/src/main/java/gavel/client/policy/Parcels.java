@@ -23,6 +23,9 @@ final class Parcels {
         /** It may have put an entry in a batch, and has no receipt for it. */
         boolean pending;
 
+        /** It gave a reason against some entry, which takes other validators' word to confirm or refute. */
+        boolean refused;
+
         /** Negative unless it is busy. */
         int retryAfterMs = -1;
 
@@ -81,6 +84,7 @@ final class Parcels {
                 case Answers.Refused(Reason reason, int _) when reason == Reason.UNKNOWN_AUCTION && listingMayLag -> {}
                 case Answers.Refused(Reason reason, int _) -> {
                     parcel.refusedBy(validator, reason);
+                    found.refused = true;
                     if (reason == Reason.BAD_SIGNATURE || reason == Reason.BAD_PROOF) {
                         found.suspects.add(parcel);
                     }

@@ -81,6 +81,19 @@ class ClientPolicyTest {
         assertThat(rush.waitMs(0.9, -2_000, END_MS)).isLessThan(130);
     }
 
+    /** The refusers alone answer at once, so they look like the best validators when the outage ends. */
+    @Test
+    void sixThatRefuseFalselyCannotKeepTheBidsOfAnOutage() {
+        run(-4_000, it -> {
+            it.refusers.addAll(it.machines.subList(0, 6));
+            it.at(-3_900, () -> {
+                var partition = it.network.obstruct(
+                        (from, to, _) -> (from.peer().validator() <= 10) != (to.peer().validator() <= 10), true);
+                it.at(-2_900, partition::remove);
+            });
+        });
+    }
+
     @Test
     void sixThatHaveNoRoomCostOnlyRoundTrips() {
         Rush rush = run(-1_400, it -> it.full.addAll(it.machines.subList(0, 6)));

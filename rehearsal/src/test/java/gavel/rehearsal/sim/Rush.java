@@ -70,6 +70,9 @@ final class Rush implements SimulatedClient.Front {
     /** The validators that have no room. */
     final Set<Machine> full = new HashSet<>();
 
+    /** The validators that say that bidding has closed, as a liar or a fast clock does. */
+    final Set<Machine> refusers = new HashSet<>();
+
     /** Whether a slow validator sends further notices, and refuses those who want a quick one. */
     boolean saysItIsSlow = true;
 
@@ -250,6 +253,8 @@ final class Rush implements SimulatedClient.Front {
         Validator validator = door.validator().orElseThrow();
         if (sitters.containsKey(door)) {
             IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
+        } else if (refusers.contains(door)) {
+            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.CLOSED)));
         } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
             reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
         } else {
