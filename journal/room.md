@@ -94,6 +94,17 @@ With six greedy accounts and six full lanes, whole days missed 375, 223 and 1,78
 the busiest load hosts missed most. A trace showed 147 accounts whose few connections all led to full validators. A busy connection ranked above a new
 one, so they asked only those until the close. A client that is cornered like that now dials another validator.
 
+That was one cause of two. The next run (a722e7bd) still missed 562 bids, nearly all on the two busiest load hosts, from 2.9 s before the close. A model of the rooms on a real
+workload used up the large traders' room at 3 s, with a third of each lane still free. So the first guess had been right as well.
+
+| remedy | the standard day on 15 lanes | a hundred rich accounts, on 15 lanes |
+| --- | --- | --- |
+| a third of a lane for large traders, not a quarter | fits in that model | cost the smallest traders bids |
+| in the last 10 s, large traders take what is free above a fifth | 302 `BUSY` answers in `RoomTest` | the same harm, since they then took the other rooms from that fifth |
+| the same, using up the other rooms first (chosen) | no `BUSY`, against 144,761 without it | cost only the busiest |
+
+The second row's test had 420,000 bids in the last 10 s, which was my guess. The third has 330,000, as a standard day does.
+
 Results took 12 to 16 s. The liars record nothing, so their million entries get all their share work after the close. A limit on unrecorded entries
 was not built, because liars could as well fill their lanes in the last seconds.
 

@@ -18,6 +18,8 @@ final class Allotment {
     /** Funds alone get no room while share work is this far behind, since the results would wait for it. */
     private static final long MOST_BACKLOG_NS = Duration.ofSeconds(5).toNanos();
 
+    private static final long LAST_SECONDS_NS = Duration.ofSeconds(10).toNanos();
+
     /** A batch takes room itself, and so does the one that records it. Its first entry pays for both. */
     static final int FIRST_ENTRYS_WEIGHT = 3;
 
@@ -45,6 +47,10 @@ final class Allotment {
     /** How far behind the shard is with its share work. */
     void backlog(long behindNs) {
         backlogNs = behindNs;
+    }
+
+    void closesIn(long leftNs) {
+        room.closeIsNear(leftNs <= LAST_SECONDS_NS);
     }
 
     /** Every firm batch with an earlier stamp is in the book. */

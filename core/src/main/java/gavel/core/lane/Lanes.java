@@ -191,6 +191,7 @@ public final class Lanes {
     public void round() {
         if (owner != null && open.getAsBoolean()) {
             askForVotes(owner.proposer());
+            allotment.closesIn(auction.get().listing().closeNs() - self.host().wallNs());
             owner.admission().advance();
         }
         if (!replica.isCut() && ++rounds % ROUNDS_PER_SWEEP == 0) {

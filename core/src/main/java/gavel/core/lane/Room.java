@@ -13,10 +13,11 @@ import java.util.Arrays;
  *       others can still begin.
  *   <li>The room for large traders, if its bids carry real deposits. The deposit that it takes rises as this room
  *       fills, so nobody can crowd a trader out without putting down as much for each bid. Money that lies idle buys none.
+ *   <li>In the last seconds, with real deposits, whatever the rest of the day can no longer need.
  *   <li>The unreserved room, if it has any funds, first come first served.
  * </ol>
  *
- * The last two end where only the room for small bidders is left.
+ * All but the first end where only the room for small bidders is left.
  */
 final class Room {
     /** A hundred accounts with only their own parts leave five sixths of the room. */
@@ -26,16 +27,24 @@ final class Room {
     private static final double UNRESERVED = 1.0 / 12;
     private static final double FOR_SMALL_BIDDERS = 1.0 / 16;
 
+    /** More than a standard day puts into a lane in its last ten seconds, with seven validators gone. */
+    private static final double FOR_THE_LAST_SECONDS = 1.0 / 5;
+
     private final int capacity;
     private int[] ownTaken = new int[0];
     private int[] largeTaken = new int[0];
     private int largeLeft;
     private int unreservedLeft;
+    private boolean closeIsNear;
 
     Room(int capacity) {
         this.capacity = capacity;
         this.largeLeft = (int) (FOR_LARGE_TRADERS * capacity);
         this.unreservedLeft = (int) (UNRESERVED * capacity);
+    }
+
+    void closeIsNear(boolean isNear) {
+        closeIsNear = isNear;
     }
 
     /**
@@ -61,6 +70,13 @@ final class Room {
         if (stake * largeLeft >= FOR_LARGE_TRADERS * capacity && 3 * largeTaken[account] < 2 * largeLeft) {
             largeTaken[account] += weight;
             largeLeft -= weight;
+            return true;
+        }
+        if (closeIsNear && stake >= 1 && free > FOR_THE_LAST_SECONDS * capacity) {
+            // The other two rooms go first, or they could be taken afterwards out of what this leaves.
+            int large = Math.clamp(largeLeft, 0, weight);
+            largeLeft -= large;
+            unreservedLeft -= weight - large;
             return true;
         }
         if (!funded || unreservedLeft <= 0) {

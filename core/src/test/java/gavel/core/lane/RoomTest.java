@@ -20,6 +20,7 @@ class RoomTest {
     private static final int GREEDY = 100;
     private static final int STANDARD_BIDS = 1_500_000;
     private static final int BIDS_IN_THE_RUSH = 1_200_000;
+    private static final int BIDS_IN_THE_LAST_SECONDS = 330_000;
     private static final long DEPOSIT_CENTS = 500_000;
 
     /** Bids for each batch in a lane, when batches are about 10 ms apart. */
@@ -93,6 +94,30 @@ class RoomTest {
         begin(validators, STANDARD_BIDS, greedyCents);
         takeAllThereIs(GREEDY, 0, bidsInABatch);
         assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
+    }
+
+    /** In the rush a trader has no time to look for the last validators that have room. */
+    @Test
+    void withSixLanesFullAndNoUnreservedRoomNoTraderIsSentElsewhereInTheLastSeconds() {
+        begin(15, STANDARD_BIDS, 1);
+        takeAllThereIs(6, 0, 1_000);
+        assertThat(refusedOf(STANDARD_BIDS - BIDS_IN_THE_LAST_SECONDS, BIDS_IN_A_BATCH))
+                .isZero();
+        up.forEach(lanes -> lanes.room.closeIsNear(true));
+        busyAnswers = 0;
+        assertThat(refusedOf(BIDS_IN_THE_LAST_SECONDS, BIDS_IN_A_BATCH)).isZero();
+        assertThat(busyAnswers).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"21, 100", "15, 1000"})
+    void aRichHundredInTheLastSecondsCostOnlyTheBusiestTradersAnyBid(int validators, int busiest) {
+        begin(validators, STANDARD_BIDS, Long.MAX_VALUE);
+        refusedOf(STANDARD_BIDS - BIDS_IN_THE_LAST_SECONDS, BIDS_IN_A_BATCH);
+        up.forEach(lanes -> lanes.room.closeIsNear(true));
+        takeAllThereIs(GREEDY, 1_000 * DEPOSIT_CENTS, 1_000);
+        refusedOf(BIDS_IN_THE_LAST_SECONDS, BIDS_IN_A_BATCH);
+        assertThat(refused.length()).isLessThan(busiest);
     }
 
     @Test

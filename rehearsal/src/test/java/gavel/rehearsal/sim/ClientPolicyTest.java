@@ -88,7 +88,9 @@ class ClientPolicyTest {
             it.refusers.addAll(it.machines.subList(0, 6));
             it.at(-3_900, () -> {
                 var partition = it.network.obstruct(
-                        (from, to, _) -> (from.peer().validator() <= 10) != (to.peer().validator() <= 10), true);
+                        (from, to, _) ->
+                                (from.peer().validator() <= 10) != (to.peer().validator() <= 10),
+                        true);
                 it.at(-2_900, partition::remove);
             });
         });
