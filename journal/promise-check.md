@@ -8,7 +8,7 @@ here would stop being independent.
 For 1.1.0 the opening, the lanes, the log's locks, the client and the tally had all changed, so the check was done again:
 59 days, 14 of them on the frozen code. **No record broke a promise.** Four runs failed, from two faults in the
 rehearsal tool, and one day showed a fault in the client. All three are mended. The checks of [1.2.0](#120),
-[its last changes](#the-last-changes-to-120) and [2.0.0](#200) are further down.
+[its last changes](#the-last-changes-to-120), [2.0.0](#200) and [its last changes](#the-last-changes-to-200) are further down.
 
 ## The method
 
@@ -383,6 +383,77 @@ The same checker then ran new seeds at d998b84, where 26 days passed, and after 
 balances. Nothing wrong was served, and the lots stayed sealed. A reader wanted a held figure that lies between two honest views,
 which is sure only with 2(2q - n) - 1 answers. A bid stuck in the lanes of three survivors splits them three to three. It now takes the lower figure when validators say that they hear
 no quorum. Liars could lower that, but such a read is already marked as one that cannot be relied on.
+
+## The last changes to 2.0.0
+
+After that check the client got a new transport and policy, batches got later aims, the last receipts came with the reports, and the shards became a tree.
+The opening's share of the cores, recovery and room changed too. Another model that wrote none of it read the last checker, and taught it faults in single shards
+and greedy accounts. It still caught 30 of 30 spoiled records, on one shard and on three. The model then wrote 14 schedules, and added a stream of tied bids
+across the close to their days, one each millisecond from -300 to 100 ms.
+
+**In 146 days with 1.24 million receipts, no record had a lost, late, altered or misranked bid, a wrong winner or a wrong cent.** One day missed the 30 s
+(finding 19). One passing day showed a fault in the client that could keep good bids out (finding 18), which is mended.
+
+| code | days | with 21 validators | with 2 to 8 shards | `--own-connections` | failed |
+| --- | --- | --- | --- | --- | --- |
+| a46ff9a7, c47ae5e3 and 3076495e: mostly the new schedules | 43 | 5 | 15 | 13 | 0 |
+| a722e7bd: all 37 named schedules with new seeds, and refusers | 38 | 6 | 5 | 14 | 0 |
+| 96d048de, the final code: all 37 again with new seeds, 2 repeats, and 26 random days | 65 | 11 | 16 | 34 | 1 |
+
+The other days had 7 to 12 validators. Each had 1,800 to 15,000 bids, and both checkers judged it. The load was 21 to 194 on 32 cores, and the processes were cold,
+so **these days say nothing about speed**. One more workload was rightly refused for a value out of range, and passed once its generator was corrected.
+The checker also passed two whole standard days from 21 separate machines at a722e7bd, one calm and one with 7 silent from 3 s before the close.
+Each had 1.48 million receipts and no missed bid. Their results took 1.7 and 4.6 s.
+
+| schedule, for 21 | what happens |
+| --- | --- |
+| report amnesia | 7 are cut off. Just after the other 14 have acked with their reports, 6 of those lose their disks and 7 die |
+| time travel | all die 15 to 200 ms after the close, and 6 return on old or empty disks with clocks that say that bidding is open |
+| report liars | 6 omit, equivocate and take late bids, 7 are cut off over the close, and 7 die just after their reports |
+| stutter, staggered | all are slowed or keep pausing for 12 to 90 ms, so batches miss their aims; clocks reach the close over 90 ms with only 14 up |
+| cut makers, openers | groups of 7 pause or die in turn in the first second; 4 lie about the opening while 7 come and go and one runs slowly |
+| recover twice | with an earlier auction to take over, 6 lose their disks and die again as they recover, and 7 more restart |
+| transport | idle connections are forgotten, 6 sit on bids, links hang and one is silent |
+| room | 6 fill their lanes, 3 accounts are greedy, and 7 restart near the close |
+| tree, tree seesaw | 7 different validators are lost in each shard; two shards lose their quorums in turn |
+| refusers | 6 clocks are a minute ahead, and the quorum is lost for 1.5 s (finding 18) |
+| mixed | drawn at random from all of these faults, mostly within 1 s of the close |
+
+The days of findings 15 and 17 now pass with their old seeds, and `share_readers` misses no bid with its small heaps.
+
+**18. During an outage, a client sent a refused bid straight back to the validator that had refused it.** In `kill_leader` (12 validators, seed 548284738),
+overdrawn bids sent up to 13 s before the close had no answer until the close, even when others had receipts in 130 ms. The first guess was load.
+But a client that believes in an outage forgets whom it has tried, and a refusal earns no blame, so the refuser stayed its best choice. A liar or a fast clock could hold
+a good bid in the same way. In a simulated rush with 6 false refusers and 1 s without a quorum, **914 of 1,908 good bids missed the close**, at up to 45 requests a bid.
+A bid now passes over its refusers (fa5d619c), and that test in `ClientPolicyTest` misses none. On real processes, refusers (12 validators, seed 1234501) missed 10 bids before and none after.
+Neither checker had failed such a day, because missed bids are a figure and not a promise.
+
+**19. One day missed the 30 s, at a load of 124.** In recover twice (21 validators, seed 768123179), 13 processes were launched within a second or so after the close.
+They took 11 to 18 s to write their first log lines, and a quorum was voting again at 25.2 s. The result came 6.8 s later, at 32.0 s. Both checkers count from the launch,
+so both failed it, as in finding 14. It was not run again. Another seed with 21 validators took 7.8 s, at a load of 81.
+
+**20. Left alone: on starved machines, bids that have waited long are still overtaken.** That is finding 16 again. On days whose median wait began at 2 s or more,
+some bids waited 7 to 15 s while later ones had receipts much sooner, and some missed the close. The worst day, with 21 validators at a load of 115, missed 5,303 of its 11,920 bids.
+
+### Tests that changed
+
+Every test that changed after daa1f7b was read for a looser limit, an easier workload or a removal.
+
+- Two bounds in `ClientPolicyTest` that had been loosened are back: 400 ms for sitters with notice, and more than 2 requests a bid as a silent slowdown begins.
+- The test of a very slow cluster failed with one missed bid, and its slow spell was then shortened twice (457bf789, 964a7f3e). That was a weakening.
+  Its first timing passes on the later code, and is restored (50b76fd3).
+- The same test's bound on copies taken went from 1.1 to 1.3 for each bid, four minutes after it was written and had given 1.19. So the bound was fitted to the result.
+  It can be defended: 1.1 was a guess that no promise or target rests on, and the test was renamed to claim less. The figure is now 1.10, just over the first bound, and 3.23 with
+  the mechanism switched off. So the test still fails if the mechanism is lost.
+- `RoomTest` no longer asserts that every account keeps its first 15 bids against 100 real depositors. It asserts that only the busiest lose any bid,
+  which is stricter for small traders and silent about the first bids of the busiest.
+- The tests of the brake on share work and of the HTTP/2 window went with those features.
+- Two planted bugs were rewritten to follow the code, and still plant the same faults. The search for a quorum drops only a voice that a rival can always replace, so it stays exact.
+  The cache of verdicts on blinds is keyed by the cluster's key and the hash of all that the proof covers, and the signature is checked outside it. These were read, and not run apart.
+
+A standard day with greedy accounts and full lanes missed 658 bids on separate machines. All were on the 7 load hosts that had reached their limit of 20,000 open files,
+and the other 7 missed none. That limit is the generator's, so three load processes on each host make a test that is at least as strict. With a new seed, that day missed 4.
+The 4 are not explained. Nor are 22 misses in an earlier run at a722e7bd, on a host that stayed under its limit.
 
 ## Not checked here
 
