@@ -129,7 +129,8 @@ proposed. They no longer wait on a silent owner, which has not been timed by its
 
 **A later build (c56d6f1) gave 2,136 ms and missed 8,581 bids on the same case**, so 603 ms is not a figure for every build. That one had no
 brake on share work, and its survivors used 3.3 cores after the fault against 2.6, of which 0.7 was share work against 0.1. It also had
-the pacing of bids in an outage, and its load hosts dialled five times as often. The two causes were not run apart.
+the pacing of bids in an outage, and its load hosts dialled five times as often. I then stopped share work in the last 5 s while few validators are left or a receipt has taken 200 ms
+(46d002a5), and changed nothing else that was suspected. Three days gave 468, 401 and 462 ms with none missed, and results in 5.8, 3.8 and 4.6 s.
 
 | other cases, on a quarter of a day | before | after: the worst second of the last 15 | target |
 | --- | --- | --- | --- |

@@ -128,3 +128,14 @@ Past capacity a validator refuses as `BUSY`. Four validators, each held to one p
 | bids offered a second | 30,000 | 60,000 | 100,000 |
 | --- | --- | --- | --- |
 | acknowledged a second | 26,800 | 18,700 | 17,100 |
+
+## Cases that were last run on the first version of ticks
+
+One run each on 21 four-core machines, with a client for each account.
+
+| case | commit | rush wait, ms | missed | results, s | targets |
+| --- | --- | --- | --- | --- | --- |
+in the rows where 7 vanish or lose power, where it is 250 ms. Each commit lacks some of 2.0.0's last fixes, and at fc5d4ef and before clients kept eight connections.
+| validators are 20 to 40 ms apart and two are 80, on that day | 4ff8beb | 499 | 0 | 2.1 |  |
+| all 21 lose power 20 s before the close and start again, on that day | 4ff8beb | 33,915 | 258,840 | 6.3 |  |
+| 7 lose power half a minute before the close, and start again | 9a9d915 | 3,672 | 909 | 7.9 | 250 ms |

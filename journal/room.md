@@ -94,8 +94,8 @@ With six greedy accounts and six full lanes, whole days missed 375, 223 and 1,78
 the busiest load hosts missed most. A trace showed 147 accounts whose few connections all led to full validators. A busy connection ranked above a new
 one, so they asked only those until the close. A client that is cornered like that now dials another validator.
 
-That was one cause of two. The next run (a722e7bd) still missed 562 bids, nearly all on the two busiest load hosts, from 2.9 s before the close. A model of the rooms on a real
-workload used up the large traders' room at 3 s, with a third of each lane still free. So the first guess had been right as well.
+The next run (a722e7bd) still missed 562 bids. Its last safe moment was 2.9 s before the close, and a model of the rooms on a real workload used up the large
+traders' room at 3 s, with a third of each lane still free. I took that for the cause, and built the rule below.
 
 | remedy | the standard day on 15 lanes | a hundred rich accounts, on 15 lanes |
 | --- | --- | --- |
@@ -104,6 +104,13 @@ workload used up the large traders' room at 3 s, with a third of each lane still
 | the same, using up the other rooms first (chosen) | no `BUSY`, against 144,761 without it | cost only the busiest |
 
 The second row's test had 420,000 bids in the last 10 s, which was my guess. The third has 330,000, as a standard day does.
+
+The match was chance. The last safe moment looks only at the last 3 s, and with the rule the day missed 658 (8f2622fe). All of those were on the seven load machines
+that had reached their limit of 20,000 open files: greedy accounts count as many bids when accounts are divided, so the other slices get up to 5,000 clients, which then cannot dial.
+A second reader confirmed that, and noted that 22 of the earlier 562 were on a machine just below its limit.
+
+With 42 load processes and a new seed, the day missed 4 bids, with a rush wait of 590 ms and results in 11.7 s. Those 4 were not traced. A cornered client dials only once its
+bid has been turned away six times and it has begun to pace itself, which takes seconds. The rule stays, for what it does in `RoomTest`.
 
 Results took 12 to 16 s. The liars record nothing, so their million entries get all their share work after the close. A limit on unrecorded entries
 was not built, because liars could as well fill their lanes in the last seconds.
