@@ -391,19 +391,21 @@ The opening's share of the cores, recovery and room changed too. Another model t
 and greedy accounts. It still caught 30 of 30 spoiled records, on one shard and on three. The model then wrote 14 schedules, and added a stream of tied bids
 across the close to their days, one each millisecond from -300 to 100 ms.
 
-**In 146 days with 1.24 million receipts, no record had a lost, late, altered or misranked bid, a wrong winner or a wrong cent.** One day missed the 30 s
+**In 155 days with 1.33 million receipts, no record had a lost, late, altered or misranked bid, a wrong winner or a wrong cent.** One day missed the 30 s
 (finding 19). One passing day showed a fault in the client that could keep good bids out (finding 18), which is mended.
 
 | code | days | with 21 validators | with 2 to 8 shards | `--own-connections` | failed |
 | --- | --- | --- | --- | --- | --- |
 | a46ff9a7, c47ae5e3 and 3076495e: mostly the new schedules | 43 | 5 | 15 | 13 | 0 |
 | a722e7bd: all 37 named schedules with new seeds, and refusers | 38 | 6 | 5 | 14 | 0 |
-| 96d048de, the final code: all 37 again with new seeds, 2 repeats, and 26 random days | 65 | 11 | 16 | 34 | 1 |
+| 96d048de: all 37 again with new seeds, 2 repeats, and 26 random days | 65 | 11 | 16 | 34 | 1 |
+| e23403df, the final code, which changed two timers for receipts: partitions, hung links, wrong clocks and no quorum | 9 | 0 | 2 | 3 | 0 |
 
 The other days had 7 to 12 validators. Each had 1,800 to 15,000 bids, and both checkers judged it. The load was 21 to 194 on 32 cores, and the processes were cold,
 so **these days say nothing about speed**. One more workload was rightly refused for a value out of range, and passed once its generator was corrected.
 The checker also passed two whole standard days from 21 separate machines at a722e7bd, one calm and one with 7 silent from 3 s before the close.
 Each had 1.48 million receipts and no missed bid. Their results took 1.7 and 4.6 s.
+Against 4 validators at e23403df, the command line of 1.2.0 enrolled and credited an account, listed lots, placed a bid and read the result and the winnings.
 
 | schedule, for 21 | what happens |
 | --- | --- |
@@ -426,6 +428,7 @@ overdrawn bids sent up to 13 s before the close had no answer until the close, e
 But a client that believes in an outage forgets whom it has tried, and a refusal earns no blame, so the refuser stayed its best choice. A liar or a fast clock could hold
 a good bid in the same way. In a simulated rush with 6 false refusers and 1 s without a quorum, **914 of 1,908 good bids missed the close**, at up to 45 requests a bid.
 A bid now passes over its refusers (fa5d619c), and that test in `ClientPolicyTest` misses none. On real processes, refusers (12 validators, seed 1234501) missed 10 bids before and none after.
+Of two later such days with 9 validators, one missed none and one missed 2, with waits of up to 6.7 s at a load of 82.
 Neither checker had failed such a day, because missed bids are a figure and not a promise.
 
 **19. One day missed the 30 s, at a load of 124.** In recover twice (21 validators, seed 768123179), 13 processes were launched within a second or so after the close.
