@@ -180,7 +180,8 @@ public final class ControlLog {
             case LogMessage.Status status -> {
                 links.onStatus(from, status);
                 agree(from, it -> status.lock().ifPresent(lock -> it.locks().onShown(from.validator(), lock)));
-                if (status.height() > replica.height()) {
+                // Another shard's next block is usually on its way down the tree. If it is not, the next tick asks.
+                if (status.height() > replica.height() + (self.shard() == 0 ? 0 : 1)) {
                     catchUp.advance();
                 }
             }
