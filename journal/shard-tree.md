@@ -91,4 +91,5 @@ audits, and every balance ended as computed. `MidAuctionUpgradeTest` repeats tha
 
 A process asked for a block as soon as a peer's status showed it, though its parent had already sent it. That made `ShardCostsTest` pass or fail with any change of timing.
 With 3 validators and 28 shards, the busiest process moved 850 kB. Not asking while a block is being verified gave 725. Leaving a gap of one block to the
-log's next tick gave 631, and that is the rule. A process whose parent is down then has its block up to one tick later. This has not run on separate machines.
+log's next tick gave 631, but `FollowingTest` showed that it delays every block of a process whose parent is down. So a process waits only if its
+last block came from its parent. This has not run on separate machines.

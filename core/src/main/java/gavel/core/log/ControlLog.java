@@ -180,8 +180,7 @@ public final class ControlLog {
             case LogMessage.Status status -> {
                 links.onStatus(from, status);
                 agree(from, it -> status.lock().ifPresent(lock -> it.locks().onShown(from.validator(), lock)));
-                // Another shard's next block is usually on its way down the tree. If it is not, the next tick asks.
-                if (status.height() > replica.height() + (self.shard() == 0 ? 0 : 1)) {
+                if (status.height() > catchUp.expectedHeight()) {
                     catchUp.advance();
                 }
             }
