@@ -86,10 +86,3 @@ audits, and every balance ended as computed. `MidAuctionUpgradeTest` repeats tha
 | Tallies are merged by ranges of lots | Every shard would then talk to every other |
 | A process keeps and settles only its own accounts | That cost follows the accounts and not the shards, and comes after the results: about 30 MB for 400,000. The checkpoint's root covers all accounts, so stored logs and audits would need a second form |
 | Each shard agrees on its own cut | It is a second agreement. Only the last receipts wanted it, and they now need no cut |
-
-## Blocks that came twice
-
-A process asked for a block as soon as a peer's status showed it, though its parent had already sent it. That made `ShardCostsTest` pass or fail with any change of timing.
-With 3 validators and 28 shards, the busiest process moved 850 kB. Not asking while a block is being verified gave 725. Leaving a gap of one block to the
-log's next tick gave 631, but `FollowingTest` showed that it delays every block of a process whose parent is down. So a process waits only if its
-last block came from its parent. This has not run on separate machines.

@@ -222,3 +222,10 @@ Signatures are the largest part left, at 21%. Remembering those too would put a 
 Short runs of new seeds, from 1000001, followed each change from 22cb77e to 7f0782c8. They finished 10,458 days and found
 [two faults](tick-review.md#the-second-review). One hung five days of a run that was then stopped, and the other failed four, all of 2 of 3.
 After both fixes, 3,865 days passed, and so did 1,500 chosen for being 2 of 3 or 3 of 5.
+
+## A sweep at 96d048de
+
+92,206 days ran, and four fail `receipts-come-in-time`: seeds 10068084 and 10260357 (quiet peers taken for a cut-off), and 10182342 and 10268205
+(split acks asked for again too late). **They still fail.** e23403df fixed all four, and 7,711 further days passed on it. It then broke `ShardCostsTest`, through
+blocks that are fetched while their push is on the way (fixed by ca5da4ba and def4d9a1), and `sixThatRefuseFalselyCannotKeepTheBidsOfAnOutage` failed, which was not diagnosed.
+All three commits are reverted until that is understood.

@@ -172,13 +172,9 @@ final class Receipts {
 
     /** Whether those that this process has not heard for a while, with a batch out, could be a quorum without it. */
     boolean isCutOff() {
-        long ageNs = ownAgeNs();
-        // A certificate shows that a quorum did answer, and in a quiet auction it may then be silent until a heartbeat.
-        boolean answered = ageNs > 0 && isCertified(ownWaits.getFirst().batch);
-        long silenceNs =
-                (answered ? 4 : 2) * Math.max(usualNs(), FIRST_GUESS_NS + (ownWaitNs.isEmpty() ? 2 * syncNs : 0));
+        long silenceNs = 2 * Math.max(usualNs(), FIRST_GUESS_NS + (ownWaitNs.isEmpty() ? 2 * syncNs : 0));
         return !self.liveness().hasQuorum()
-                || (ageNs >= silenceNs
+                || (ownAgeNs() >= silenceNs
                         && self.cluster().size() - self.liveness().heardWithin(silenceNs)
                                 >= self.cluster().quorum());
     }
@@ -236,14 +232,6 @@ final class Receipts {
             ballot = new Ballot(
                     self.cluster(), self.shard(), header(wait, stampNs).digest());
             wait.ballots.put(stampNs, ballot);
-        }
-        // A quorum has acked, but not one stamp. The usual wait is no guide here, since an outage leaves it long.
-        long soonNs = self.host().monotonicNs() + FIRST_GUESS_NS / 2;
-        if (wait.asks == 0
-                && wait.ballots.size() > 1
-                && wait.acksTaken.size() >= self.cluster().quorum()
-                && wait.askAtNs - soonNs > 0) {
-            wait.askAtNs = soonNs;
         }
         if (ballot.offer(vote.validator(), vote)) {
             counter.add(ballot, wait.own != null, acks -> {
@@ -339,7 +327,8 @@ final class Receipts {
             return Optional.of(Miss.STALLED);
         }
         // Near the close there is no time for both a wait and a batch, and only a certified batch is sure to be in.
-        boolean isLate = !isCertified(wait.batch) && closeNs - self.host().wallNs() < patienceNs;
+        boolean isLate =
+                !lane.isCertified(wait.batch.id()) && closeNs - self.host().wallNs() < patienceNs;
         return wait.own == null && !lane.isFirm(wait.batch.id()) && (isLate || nowNs - wait.arrivedNs >= patienceNs)
                 ? Optional.of(Miss.OVERDUE)
                 : Optional.empty();
@@ -348,11 +337,7 @@ final class Receipts {
     /** Every peer signs again what is asked for, so another's batch is not while this process's own lane is as slow. */
     private boolean isWorthAsking(Wait wait, long overdueNs) {
         return (endedNs.isEmpty() ? wait.own != null || overdueNs - wait.arrivedNs >= 0 : replica.isCut())
-                && isCertified(wait.batch);
-    }
-
-    private boolean isCertified(Held batch) {
-        return replica.lane(batch.lane()).isCertified(batch.id());
+                && replica.lane(wait.batch.lane()).isCertified(wait.batch.id());
     }
 
     long usualNs() {

@@ -257,31 +257,6 @@ class AcksTest {
     }
 
     @Test
-    void splitAcksAreAskedForAgainAtOnceThoughThePeersAreStillHeard() {
-        bench.send(1, bid);
-        bench.run(TICK_MS);
-        Batch own = bench.ownBatches().getFirst();
-        PEERS.forEach(peer -> bench.deliver(votes(peer, own, 40)));
-        PEERS.forEach(peer -> bench.ack(own, 40 + peer, peer));
-
-        bench.run(60);
-        assertThat(bench.host.take(LaneMessage.AskAcks.class)).hasSize(1);
-    }
-
-    @Test
-    void peersWhoCertifiedABatchAreGivenUntilAHeartbeatBeforeTheClientIsSentAway() {
-        Reply reply = bench.send(1, bid);
-        bench.run(TICK_MS);
-        Batch own = bench.ownBatches().getFirst();
-        PEERS.forEach(peer -> bench.deliver(votes(peer, own, 40)));
-        bench.inEarshot = List.of();
-
-        bench.run(250);
-        bench.ack(own, 40, 2, 3, 4);
-        reply.assertReceipt(bid, 40);
-    }
-
-    @Test
     void aBatchIsFirmOnlyOnceACertifiedHeaderRecordsIt() {
         Batch two = after(one, bid(1));
         Batch three = after(two, Entries.NONE, stamp(one, 5));
