@@ -399,7 +399,7 @@ across the close to their days, one each millisecond from -300 to 100 ms.
 | a46ff9a7, c47ae5e3 and 3076495e: mostly the new schedules | 43 | 5 | 15 | 13 | 0 |
 | a722e7bd: all 37 named schedules with new seeds, and refusers | 38 | 6 | 5 | 14 | 0 |
 | 96d048de: all 37 again with new seeds, 2 repeats, and 26 random days | 65 | 11 | 16 | 34 | 1 |
-| e23403df, the final code, which changed two timers for receipts: partitions, hung links, wrong clocks and no quorum | 9 | 0 | 2 | 3 | 0 |
+| e23403df, which changed two timers for receipts and was reverted in 7f03ff56: partitions, hung links, wrong clocks and no quorum | 9 | 0 | 2 | 3 | 0 |
 
 The other days had 7 to 12 validators. Each had 1,800 to 15,000 bids, and both checkers judged it. The load was 21 to 194 on 32 cores, and the processes were cold,
 so **these days say nothing about speed**. One more workload was rightly refused for a value out of range, and passed once its generator was corrected.

@@ -19,7 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds practice auctions once after a start, because a quiet morning runs too little of the code for the JVM to
  * compile it. It waits until the real validator is ready, and gives way to any real auction that is near its close.
- * The JVM flag -Dgavel.cold=true leaves it out.
+ *
+ * <p>The JVM flag -Dgavel.cold=true leaves it out, which saves the practice's processor time. The flag is off because a
+ * cold JVM spends far more on each bid. Set it only in tests, or to measure a cold start. See journal/warm-up.md.
  */
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
