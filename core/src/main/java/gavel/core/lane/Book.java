@@ -22,7 +22,13 @@ import java.util.Set;
 final class Book {
     record Location(LaneId lane, int batch, int index) {}
 
-    private record Claim(int account, Digest slot) {}
+    /** A bidder chooses the slot, and so the hash code. Among equal ones a map can still search by this order. */
+    private record Claim(int account, Digest slot) implements Comparable<Claim> {
+        @Override
+        public int compareTo(Claim other) {
+            return account != other.account ? Integer.compare(account, other.account) : slot.compareTo(other.slot);
+        }
+    }
 
     /** One bid's changes. */
     private static final class Revisions {

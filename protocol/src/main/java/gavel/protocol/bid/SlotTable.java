@@ -108,9 +108,16 @@ public final class SlotTable {
         return larger;
     }
 
+    /** Every word counts, since a sender chooses all the bytes of some keys. */
     public static long hash(Digest slot, long salt) {
-        long mixed = (slot.w0() ^ salt) * 0x9E3779B97F4A7C15L + slot.w1();
-        return (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L ^ (mixed >>> Integer.SIZE);
+        return mix(mix(mix(mix(salt ^ slot.w0()) ^ slot.w1()) ^ slot.w2()) ^ slot.w3());
+    }
+
+    /** SplitMix64's finisher. */
+    private static long mix(long word) {
+        long once = (word ^ (word >>> 30)) * 0xBF58476D1CE4E5B9L;
+        long twice = (once ^ (once >>> 27)) * 0x94D049BB133111EBL;
+        return twice ^ (twice >>> 31);
     }
 
     private static int partOf(long hash) {

@@ -30,7 +30,13 @@ public final class Standings {
     private static final int NOBODY = -1;
     private static final Standing[] STANDINGS = Standing.values();
 
-    private record Claim(int key, Digest slot) {}
+    /** A bidder chooses the slot, and so the hash code. Among equal ones a map can still search by this order. */
+    private record Claim(int key, Digest slot) implements Comparable<Claim> {
+        @Override
+        public int compareTo(Claim other) {
+            return key != other.key ? Integer.compare(key, other.key) : slot.compareTo(other.slot);
+        }
+    }
 
     private final Register register;
     private final Bidders bidders;
