@@ -28,6 +28,7 @@ public final class ManualHost extends VirtualHost {
     public ManualHost afterCrash() {
         ManualHost next = new ManualHost();
         next.disk.putAll(disk);
+        next.heapBytes = heapBytes;
         next.agenda.runFor(Duration.ofNanos(agenda.nowNs()));
         return next;
     }

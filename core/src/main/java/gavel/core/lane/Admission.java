@@ -69,16 +69,20 @@ final class Admission {
     void submit(Entries entries, Sender sender, Request request) {
         Bidders bidders = auction.get().bidders();
         Optional<Reason> obstacle = obstacle();
+        Optional<Reason> obstacleToBids = obstacle.or(
+                () -> Optional.of(Reason.BUSY).filter(_ -> proposer.roomLeft() <= Proposer.keptForChanges(self)));
         long nowNs = self.host().monotonicNs();
         for (int i = 0; i < entries.count(); i++) {
             int account = bidders.number(entries.key(i));
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
-            Suspects.Source source = new Suspects.Source(sender.connection(), account);
+            Suspects.Source source = new Suspects.Source(
+                    sender.connection(), account, entry.replaces(0).isPresent());
             EntryQueue.Arrival arrival =
                     new EntryQueue.Arrival(entry, entry.leaf(0), source, request.seat(i), nowNs, false);
             if (!awaitElsewhere(arrival)) {
                 Optional<Reason> refusal = open.getAsBoolean()
-                        ? objection(bidders, account, entry.lot(0)).or(() -> obstacle)
+                        ? objection(bidders, account, entry.lot(0))
+                                .or(() -> source.changes() ? obstacle : obstacleToBids)
                         : obstacle;
                 refusal.ifPresentOrElse(arrival.seat()::refuse, () -> queue.add(arrival));
             }

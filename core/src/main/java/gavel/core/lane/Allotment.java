@@ -27,6 +27,7 @@ final class Allotment {
     private final Supplier<Bidders> bidders;
     private final Book book;
     private final Room room;
+    private final ChangeRoom changeRoom;
     private final IntToLongFunction heldCents;
     private final UncountedEntries uncounted;
 
@@ -40,6 +41,7 @@ final class Allotment {
         this.bidders = bidders;
         this.book = book;
         this.room = new Room(Limits.entriesPerOwner(self));
+        this.changeRoom = new ChangeRoom(Limits.entriesPerOwner(self));
         this.heldCents = heldCents;
         this.uncounted = new UncountedEntries(self.cluster().size());
     }
@@ -70,8 +72,7 @@ final class Allotment {
         long freed =
                 entry.change(0).map(change -> book.freedCents(account, change)).orElse(0L);
         Optional<Reason> refusal = book.counts(sound.slot()) ? Optional.empty() : overreach(account, entry, freed);
-        if (refusal.isEmpty()
-                && !takeRoom(account, entry.depositCents(0), entry.isWithdrawal(0) ? freed : 0, index, free)) {
+        if (refusal.isEmpty() && !findRoom(sound, freed, weight(index), free)) {
             return Optional.of(Reason.BUSY);
         }
         if (refusal.isEmpty()) {
@@ -82,8 +83,14 @@ final class Allotment {
     }
 
     /** Charges an account for an entry of this validator's lane in an earlier boot, which the book has counted. */
-    void chargeAgain(int account, int index) {
-        var _ = takeRoom(account, 0, 0, index, Limits.entriesPerOwner(self));
+    void chargeAgain(int account, Entries batch, int index) {
+        double stake = stake(account, 0, 0);
+        boolean isBid = batch.change(index).isEmpty() && batch.depositCents(index) > 0;
+        int price = isBid ? ChangeRoom.price(weight(index), stake) : weight(index);
+        var _ = takeRoom(account, stake, price, Limits.entriesPerOwner(self));
+        if (isBid) {
+            changeRoom.add(account, weight(index), stake);
+        }
     }
 
     /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
@@ -93,7 +100,43 @@ final class Allotment {
         }
     }
 
-    private boolean takeRoom(int account, long depositCents, long withdrawnCents, int index, int free) {
+    private static int weight(int index) {
+        return index == 0 ? FIRST_ENTRYS_WEIGHT : 1;
+    }
+
+    private boolean findRoom(EntryQueue.Sound sound, long freedCents, int weight, int free) {
+        int account = sound.arrival().source().account();
+        Entries entry = sound.arrival().entry();
+        boolean isWithdrawal = entry.isWithdrawal(0);
+        double stake = stake(account, entry.depositCents(0), isWithdrawal ? freedCents : 0);
+        if (entry.change(0).isPresent()) {
+            // A copy frees nothing, since the book has already counted it, but the first may be in a dead lane.
+            boolean mayMatter = freedCents > 0 || book.counts(sound.slot());
+            return takeRoom(account, stake, weight, free)
+                    || (mayMatter && changeRoom.take(account, isWithdrawal, weight, free));
+        }
+        if (entry.depositCents(0) == 0) {
+            // It can win nothing that costs money.
+            return takeRoom(account, stake, weight, free);
+        }
+        if (!takeRoom(account, stake, ChangeRoom.price(weight, stake), free)) {
+            return false;
+        }
+        changeRoom.add(account, weight, stake);
+        return true;
+    }
+
+    private boolean takeRoom(int account, double stake, int weight, int free) {
+        boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(account) > 0;
+        int forBids = free - Proposer.keptForChanges(self);
+        return room.take(account, funded, stake, weight, forBids, census().accounts());
+    }
+
+    private double stake(int account, long depositCents, long withdrawnCents) {
+        return census().stake(book.heldCents(account) + depositCents, book.entryCount(account) + 1, withdrawnCents);
+    }
+
+    private Census census() {
         if (census == null || self.host().monotonicNs() - countedNs >= RECOUNT_NS) {
             countedNs = self.host().monotonicNs();
             census = Census.of(
@@ -102,17 +145,14 @@ final class Allotment {
                     self.cluster().shards(),
                     Limits.entriesIn(self.host().heapBytes()));
         }
-        boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(account) > 0;
-        double stake =
-                census.stake(book.heldCents(account) + depositCents, book.entryCount(account) + 1, withdrawnCents);
-        return room.take(account, funded, stake, index == 0 ? FIRST_ENTRYS_WEIGHT : 1, free, census.accounts());
+        return census;
     }
 
     private Optional<Reason> overreach(int account, Entries entry, long freed) {
         long free = bidders.get().fundsCents(account) - heldCents.applyAsLong(account) + freed;
         int left = Limits.ENTRIES_PER_ACCOUNT - book.entryCount(account);
-        // At its limit an account can still take back a bid that holds money.
-        boolean frees = entry.isWithdrawal(0) && freed > 0;
+        // At its limit an account can still take back a bid that holds money, and replace as many as it may have.
+        boolean frees = freed > 0 && (entry.isWithdrawal(0) || left > -Limits.ENTRIES_PER_ACCOUNT);
         if (left <= 0 && !frees) {
             return Optional.of(Reason.TOO_MANY_BIDS);
         }

@@ -23,7 +23,7 @@ record Bookkeeper(Self self, Supplier<Bidders> bidders, Book book, Allotment all
         forEachEntry(checked, (i, account) -> {
             book.file(checked.slot(i), account, batch.header(), batch.entries(), i);
             if (fromEarlierBoot) {
-                allotment.chargeAgain(account, i);
+                allotment.chargeAgain(account, batch.entries(), i);
             }
         });
     }

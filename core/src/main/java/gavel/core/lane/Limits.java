@@ -14,7 +14,7 @@ public final class Limits {
     /** An owner opens one lane in an auction for each boot in which it takes a bid. */
     public static final int LANES_PER_OWNER = 32;
 
-    /** Bids and withdrawals of one account in one auction. */
+    /** Entries of one account in one auction. Past that it may only change the bids that hold money. */
     public static final int ENTRIES_PER_ACCOUNT = 200_000;
 
     /** Entries in one owner's batches that have no certificate here. A liar may be hiding the certificates. */

@@ -31,7 +31,10 @@ final class Proposer {
     /** A batch with entries that has no record yet. */
     private record Unrecorded(int number, long proposedWallNs, long proposedNs) {}
 
-    /** Room that entries leave, for the headers that record them and for what peers hold of earlier lanes. */
+    /**
+     * Room that new bids leave. Changes may take half. The rest is for the headers that record entries, and for what
+     * peers hold of earlier lanes.
+     */
     static final int SPARE_ROOM = 4096;
 
     private static final long SHORTEST_ROUND_NS = Duration.ofMillis(25).toNanos();
@@ -62,9 +65,12 @@ final class Proposer {
 
     /** How many more entries this validator's lanes can ever take. */
     int roomLeft() {
-        return replica.mayOpen(id)
-                ? replica.roomLeft(id.owner()) - Math.min(SPARE_ROOM, Limits.entriesPerOwner(self) / 16)
-                : 0;
+        return replica.mayOpen(id) ? replica.roomLeft(id.owner()) - keptForChanges(self) : 0;
+    }
+
+    /** The last of the {@link #roomLeft}, which no new bid may take. */
+    static int keptForChanges(Self self) {
+        return Math.min(SPARE_ROOM, Limits.entriesPerOwner(self) / 16) / 2;
     }
 
     /** How many entries the next batch may have. */

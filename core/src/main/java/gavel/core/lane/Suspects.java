@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.Host;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -21,8 +22,22 @@ final class Suspects {
     private static final int MOST_REMEMBERED = 1 << 17;
     private static final int ANY_ACCOUNT = -1;
 
-    /** A forger can name any account, but cannot share its connection. */
-    record Source(long connection, int account) {}
+    /**
+     * A forger can name any account, but cannot share its connection.
+     *
+     * @param changes whether these are replacements and withdrawals, which must not wait behind bids that find no room
+     */
+    record Source(long connection, int account, boolean changes) implements Comparable<Source> {
+        /** A sender chooses the account, and so the hash code. Among equal ones a map can still search by this. */
+        private static final Comparator<Source> ORDER = Comparator.comparingLong(Source::connection)
+                .thenComparingInt(Source::account)
+                .thenComparing(Source::changes);
+
+        @Override
+        public int compareTo(Source other) {
+            return ORDER.compare(this, other);
+        }
+    }
 
     private final Host host;
     private final SequencedMap<Source, Integer> scores = new LinkedHashMap<>();
@@ -77,6 +92,6 @@ final class Suspects {
     }
 
     private static Source connectionOf(Source source) {
-        return new Source(source.connection(), ANY_ACCOUNT);
+        return new Source(source.connection(), ANY_ACCOUNT, false);
     }
 }

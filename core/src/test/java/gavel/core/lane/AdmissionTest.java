@@ -194,13 +194,13 @@ class AdmissionTest {
     void aForgingAccountOrConnectionIsSuspectButNobodyElseIs() {
         Suspects suspects = new Suspects(bench.host);
         for (int i = 0; i < 100; i++) {
-            suspects.wasted(new Suspects.Source(2, 0));
-            suspects.wasted(new Suspects.Source(4, i));
+            suspects.wasted(new Suspects.Source(2, 0, false));
+            suspects.wasted(new Suspects.Source(4, i, false));
         }
-        assertThat(suspects.includes(new Suspects.Source(2, 0))).isTrue();
-        assertThat(suspects.includes(new Suspects.Source(2, 1))).isFalse();
-        assertThat(suspects.includes(new Suspects.Source(4, 999))).isTrue();
-        assertThat(suspects.includes(new Suspects.Source(3, 0))).isFalse();
+        assertThat(suspects.includes(new Suspects.Source(2, 0, false))).isTrue();
+        assertThat(suspects.includes(new Suspects.Source(2, 1, false))).isFalse();
+        assertThat(suspects.includes(new Suspects.Source(4, 999, false))).isTrue();
+        assertThat(suspects.includes(new Suspects.Source(3, 0, false))).isFalse();
     }
 
     @Test

@@ -61,6 +61,7 @@ final class Bench {
 
     final ManualHost host;
     final Self self;
+    final Auction auction;
     final Lanes lanes;
     final Closing closing;
     final List<CutProof> cutsSubmitted = new ArrayList<>();
@@ -98,7 +99,7 @@ final class Bench {
                 new Instruction.ListAuction(LISTING, SEALER.reserves(List.of(Money.ZERO), RANDOM)))) {
             ledger.apply(List.of(Order.sign(CLUSTER, ALL.exchange(), 1, instruction)));
         }
-        Auction auction = ledger.auction(AUCTION).orElseThrow();
+        auction = ledger.auction(AUCTION).orElseThrow();
         lanes = new Lanes(
                 self,
                 () -> auction,

@@ -6,11 +6,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole days in the lanes of 21 validators, counted and not sealed. Greedy accounts come first, and take all they can. */
 class RoomTest {
@@ -43,6 +45,7 @@ class RoomTest {
 
     private final class OwnLanes {
         final Room room = new Room(CAPACITY);
+        final ChangeRoom changeRoom = new ChangeRoom(CAPACITY);
         int free = CAPACITY - Proposer.SPARE_ROOM;
         int taken;
 
@@ -50,19 +53,26 @@ class RoomTest {
         boolean take(int account, long depositCents, int bidsInABatch) {
             boolean first = taken % bidsInABatch == 0;
             double stake = census.stake(heldCents[account] + depositCents, entries[account] + 1, 0);
-            if (free <= 0
-                    || !room.take(
-                            account,
-                            fundsCents[account] > 0,
-                            stake,
-                            first ? Allotment.FIRST_ENTRYS_WEIGHT : 1,
-                            free,
-                            census.accounts())) {
+            int weight = first ? Allotment.FIRST_ENTRYS_WEIGHT : 1;
+            int price = depositCents == 0 ? weight : ChangeRoom.price(weight, stake);
+            if (free <= 0 || !room.take(account, fundsCents[account] > 0, stake, price, free, census.accounts())) {
                 return false;
+            }
+            if (depositCents > 0) {
+                changeRoom.add(account, weight, stake);
             }
             taken++;
             free -= bidsInABatch == 1 ? 3 : first ? 2 : 1;
             return true;
+        }
+
+        boolean change(int account, boolean isWithdrawal) {
+            double stake = census.stake(heldCents[account], entries[account], 0);
+            int forChanges = free + Proposer.SPARE_ROOM / 2;
+            boolean taken = room.take(account, true, stake, 1, free, census.accounts())
+                    || (forChanges > 0 && changeRoom.take(account, isWithdrawal, 1, forChanges));
+            free -= taken ? 1 : 0;
+            return taken;
         }
     }
 
@@ -157,6 +167,52 @@ class RoomTest {
         }
     }
 
+    @Test
+    void afterAStandardDayTheBusiestTraderCanLowerAndThenWithdrawEveryBid() {
+        begin(14, STANDARD_BIDS, 0);
+        refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH);
+        for (int bid = 0; bid < entries[0]; bid++) {
+            assertThat(up.stream().anyMatch(lanes -> lanes.change(0, false))).isTrue();
+        }
+        assertThat(changeAllItMay(0, true)).isGreaterThan(entries[0]);
+    }
+
+    @Test
+    void nobodyCanUseUpTheRoomForTheWithdrawalsOfSmallDeposits() {
+        begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
+        while (place(0, 1, 1_000)) {}
+        takeAllThereIs(GREEDY, 1_000 * DEPOSIT_CENTS, 1_000);
+        IntStream.range(TRADERS, TRADERS + GREEDY).forEach(account -> changeAllItMay(account, true));
+        changeAllItMay(0, false);
+        up = up.subList(0, 14);
+        assertThat(changeAllItMay(0, true)).isGreaterThan(entries[0] * 14 / VALIDATORS);
+    }
+
+    @Test
+    void aHundredWithSmallDepositsThatChangeAllTheyMayLeaveRoomForAStandardDay() {
+        begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
+        takeAllThereIs(GREEDY, 1, 1_000);
+        IntStream.range(TRADERS, TRADERS + GREEDY).forEach(account -> changeAllItMay(account, true));
+        assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
+    }
+
+    @Test
+    void aShardThatIsFullOfBidsStillTakesWithdrawals() {
+        begin(14, STANDARD_BIDS, 0);
+        assertThat(refusedOf(2 * STANDARD_BIDS, BIDS_IN_A_BATCH)).isPositive();
+        assertThat(changeAllItMay(100, true)).isGreaterThan(entries[100]);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shard that is more than half full has no memory for a withdrawal of every bid",
+            withExceptions = AssertionError.class)
+    void everyBidOfAStandardDayCanBeWithdrawnWithSevenValidatorsDown() {
+        begin(14, STANDARD_BIDS, 0);
+        refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH);
+        assertThat(up.stream().mapToInt(lanes -> lanes.free).sum()).isGreaterThan(STANDARD_BIDS);
+    }
+
     /** Each of nine accounts has the funds for 10,000 bids, so the median says nothing against any of them. */
     @Test
     void inAShardOfFewAccountsAllCanBidRepriceAndWithdrawAsLargeTraders() {
@@ -210,6 +266,16 @@ class RoomTest {
             busyAnswers++;
         }
         return false;
+    }
+
+    private int changeAllItMay(int account, boolean isWithdrawal) {
+        int changes = 0;
+        for (OwnLanes lanes : up) {
+            while (lanes.change(account, isWithdrawal)) {
+                changes++;
+            }
+        }
+        return changes;
     }
 
     /** Each sends every bid to all validators at once, until none takes any. */

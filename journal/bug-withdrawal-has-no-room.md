@@ -1,0 +1,30 @@
+# A trader that had used its room could not withdraw or lower a bid
+
+**Found by** an independent model tester under load. The desk's stalled withdrawals in the traders' benchmark were an earlier sign.
+
+**How it showed.** In a shard that was a tenth full, a trader sent more bids than its room. `bid withdraw` and `bid replace` then ended
+with "try again" until the close, and it paid both old prices. At 200,000 entries a lower price was refused as `too_many_bids`.
+
+**Cause.** There were three.
+
+- `Allotment` put a change through `Room` like any bid, and nothing was kept back for it.
+- Past the account's limit only a withdrawal was let through.
+- Refused bids make their sender a suspect, with a trickle of checks. Its changes stood in the same line.
+
+**Fix.** `ChangeRoom` has room for a replacement and a withdrawal of each bid that holds a deposit. Half of a lane's spare room is now for
+changes only, so a shard that is full of bids still takes some. Changes have their own line and their own score in `Suspects`.
+A change that frees a deposit passes the account's limit.
+
+| tried or considered | why not |
+| --- | --- |
+| any change of a standing bid may take whatever is free | One withdrawal sent to 21 validators at once takes 21 places, and a hundred greedy accounts would triple their quarter |
+| every bid pays for its changes ahead | The standard day takes 2.2 of the 2.4 million entries that 14 validators have. So only small deposits pay ahead |
+| new bids stop when a 32nd is free | It cost the smaller traders bids in `RoomTest`, with six lanes full and a rich hundred |
+
+**Cost.** A bid with a deposit too small for a large trader takes three times its room. Such traders share 100,000 bids beyond their own
+parts, where it was 300,000. A hundred accounts with real deposits can take an eighth more of a shard, with changes.
+
+**What has no fix in this memory.** A withdrawal is an entry. A shard that is more than half full cannot take one for every bid,
+and the standard day with seven validators down is such a shard. `RoomTest.everyBidOfAStandardDayCanBeWithdrawnWithSevenValidatorsDown` shows it.
+
+**Tests.** `ChangesTest`, which fails with any one of the three causes put back, and the four cases on changes in `RoomTest`.
