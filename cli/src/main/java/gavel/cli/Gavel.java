@@ -13,6 +13,7 @@ import gavel.cli.trade.BidCommand;
 import gavel.cli.validator.ValidatorCommand;
 import gavel.client.Network;
 import gavel.client.sheet.Decimals;
+import gavel.client.sheet.Texts;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SignatureBatch;
 import gavel.crypto.sign.SigningKey;
@@ -26,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -103,7 +105,8 @@ public final class Gavel {
                         command -> line.addSubcommand(narrowed(command, args)),
                         () -> COMMANDS.forEach(line::addSubcommand));
         line.setCaseInsensitiveEnumValuesAllowed(true)
-                .registerConverter(Money.class, Gavel::money)
+                .registerConverter(Money.class, converter(Decimals::parse))
+                .registerConverter(String.class, converter(Texts::whole))
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setParameterExceptionHandler((error, _) -> Errors.misused(error))
@@ -138,12 +141,14 @@ public final class Gavel {
         batch.verify();
     }
 
-    private static Money money(String text) {
-        try {
-            return Decimals.parse(text);
-        } catch (IllegalArgumentException e) {
-            throw new CommandLine.TypeConversionException(e.getMessage());
-        }
+    private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parse) {
+        return text -> {
+            try {
+                return parse.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        };
     }
 
     static boolean wantsJson(CommandLine command) {

@@ -3,6 +3,7 @@ package gavel.cli;
 import gavel.client.sheet.Report;
 import gavel.protocol.file.DurableFiles;
 import gavel.wire.Digest;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,8 +34,17 @@ public final class TableOptions {
         if (out == null) {
             return;
         }
-        if (out.toString().matches("(?i).*\\.xlsx?")) {
-            throw new ParameterException(spec.commandLine(), "--out writes CSV, so " + out + " should end in .csv");
+        try {
+            // Now, and not once the command has acted.
+            for (Path name : List.of(out, DurableFiles.replaced(out))) {
+                if (name.toString().matches("(?i).*\\.(xl[st][xmb]?|f?ods|ots|numbers)")) {
+                    throw new ParameterException(
+                            spec.commandLine(), "--out writes CSV, so " + name + " should end in .csv");
+                }
+            }
+        } catch (IOException e) {
+            throw new ParameterException(
+                    spec.commandLine(), "--out needs an ordinary file, or a link to one: " + e.getMessage(), e);
         }
         file = out;
     }

@@ -39,6 +39,16 @@ class LauncherTest {
                 .anyMatch(flag -> flag.startsWith("-Djava.library.path=" + home + "/native"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"C, C", "xx_XX.UTF-8, xx_XX.UTF-8", "C.UTF-8, xx_XX.UTF-8"})
+    void javaGetsAWholeLocaleWithUtf8(String language, String times, @TempDir Path home) throws Exception {
+        ProcessBuilder launcher = launcher(home, 25, "locale charmap 2>&1");
+        launcher.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+        launcher.environment().put("LANG", language);
+        launcher.environment().put("LC_TIME", times);
+        assertThat(launcher.start().inputReader().readAllLines()).containsExactly("UTF-8");
+    }
+
     @Test
     void aJavaWithoutTheVectorModuleStillRuns() throws Exception {
         Process gavel = new ProcessBuilder(
@@ -57,6 +67,17 @@ class LauncherTest {
 
     /** What the launcher gives to a Java of this release, with the options files read in. */
     private static List<String> validatorFlags(Path home, int release) throws Exception {
+        return launcher(
+                        home,
+                        release,
+                        "for flag; do case $flag in @*) cat \"${flag#@}\";; *) echo \"$flag\";; esac; done")
+                .start()
+                .inputReader()
+                .readAllLines();
+    }
+
+    /** The launcher, with a script in the place of Java. */
+    private static ProcessBuilder launcher(Path home, int release, String script) throws Exception {
         Folders.copy(Path.of("src/dist"), home);
         try (var files = Files.newDirectoryStream(Path.of("../node/src/main/resources/gavel/node"), "*.options")) {
             for (Path options : files) {
@@ -65,12 +86,11 @@ class LauncherTest {
         }
         Path java = Files.createDirectories(home.resolve("jdk/bin")).resolve("java");
         Files.writeString(home.resolve("jdk/release"), "JAVA_VERSION=\"" + release + "\"\n");
-        Files.writeString(
-                java, "#!/bin/sh\nfor flag; do case $flag in @*) cat \"${flag#@}\";; *) echo \"$flag\";; esac; done\n");
+        Files.writeString(java, "#!/bin/sh\n" + script + "\n");
         assertThat(java.toFile().setExecutable(true)).isTrue();
         ProcessBuilder launcher =
                 new ProcessBuilder("bash", home.resolve("bin/gavel").toString(), "validator", "run");
         launcher.environment().put("JAVA_HOME", home.resolve("jdk").toString());
-        return launcher.start().inputReader().readAllLines();
+        return launcher;
     }
 }

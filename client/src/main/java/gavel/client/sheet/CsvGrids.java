@@ -2,15 +2,18 @@ package gavel.client.sheet;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -21,7 +24,7 @@ final class CsvGrids {
     static List<Grid> of(byte[] file) throws IOException {
         String text = decode(file);
         return Stream.of(';', '\t', ',')
-                .map(separator -> new Grid("'" + separator + "'", separator == ',', () -> lines(text, separator)))
+                .map(separator -> new Grid("'" + separator + "'", Optional.of(separator), () -> lines(text, separator)))
                 .toList();
     }
 
@@ -50,12 +53,41 @@ final class CsvGrids {
                 .setTrailingData(true)
                 .get();
         try {
-            return CSVParser.parse(text, format).stream()
-                    .map(row -> new Grid.Line(
-                            row.getRecordNumber(),
-                            row.stream().map(Grid.Cell::of).toList()));
+            return CSVParser.parse(text, format).stream().map(row -> line(row, text, format));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Grid.Line line(CSVRecord row, String text, CSVFormat format) {
+        List<Grid.Cell> cells = row.stream().map(Grid.Cell::of).toList();
+        if (row.stream().noneMatch(cell -> cell.contains("\n") || cell.contains("\r"))) {
+            return new Grid.Line(row.getRecordNumber(), cells);
+        }
+        checkQuotes(row, text, format);
+        String separator = format.getDelimiterString();
+        List<Grid.Line> unquoted = String.join(separator, row.values())
+                .lines()
+                .map(line -> new Grid.Line(
+                        row.getRecordNumber(),
+                        Stream.of(line.split(separator, -1)).map(Grid.Cell::of).toList()))
+                .filter(line -> line.cells().size() == cells.size())
+                .toList();
+        return new Grid.Line(row.getRecordNumber(), cells, unquoted);
+    }
+
+    /** Within a line, text after a closing quote does no harm. Across lines, that quote was meant to open another cell. */
+    private static void checkQuotes(CSVRecord row, String text, CSVFormat format) {
+        try (StringReader rest = new StringReader(text)) {
+            var _ = rest.skip(row.getCharacterPosition());
+            var _ = CSVParser.parse(
+                            rest, format.builder().setTrailingData(false).get())
+                    .iterator()
+                    .next();
+        } catch (IOException | UncheckedIOException e) {
+            throw new UncheckedIOException(new IOException(
+                    "row " + row.getRecordNumber() + " opens a quote that takes in the rows below it: close the quote",
+                    e));
         }
     }
 }

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * comma, and refused if both work and differ. No other row is taken as a hint, because a wrong guess costs a thousandfold.
  */
 public final class Decimals {
+    /** Euros, perhaps for each MW or MWh. Thousands, cents and other currencies would change what the numbers mean. */
+    static final String EUROS = "(in )?(euros?|eur|€)(( ?/ ?| per )\\p{L}+){0,2}";
+
     private static final int MAX_LENGTH = 48;
     /** What most cells hold. It has one reading, and needs none of the slower patterns. */
     private static final Pattern BARE = Pattern.compile("[1-9][0-9]{0,11}([.,][0-9]{1,2})?");
@@ -47,7 +50,9 @@ public final class Decimals {
         String plain = CURRENCY.matcher(FULL_WIDTH
                         .matcher(Texts.visible(text))
                         .replaceAll(wide -> Normalizer.normalize(wide.group(), Normalizer.Form.NFKC)))
-                .replaceFirst("");
+                .replaceFirst("")
+                // A dash for the cents, as in 100,-
+                .replaceFirst("(?<=[0-9][.,])[-–—]{1,2}$", "00");
         if (plain.length() > MAX_LENGTH) {
             throw refusal(text, "is too long for an amount");
         }

@@ -1,18 +1,31 @@
 package gavel.client.sheet;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * One way to see a file as rows of cells: a worksheet, or text split at one separator.
  *
- * @param splitsAtCommas whether an unquoted decimal comma would have made two cells of one
+ * @param separator none for a worksheet
  * @param lines starts again at each call, and must be closed
  */
-record Grid(String name, boolean splitsAtCommas, Supplier<Stream<Line>> lines) {
-    /** A row, with the number that a spreadsheet shows beside it. */
-    record Line(long number, List<Cell> cells) {
+record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> lines) {
+    boolean splitsAtCommas() {
+        return separator.equals(Optional.of(','));
+    }
+
+    /**
+     * A row, with the number that a spreadsheet shows beside it.
+     *
+     * @param unquoted if a quoted cell has several lines, the rows of the same width that it would be without its quotes
+     */
+    record Line(long number, List<Cell> cells, List<Line> unquoted) {
+        Line(long number, List<Cell> cells) {
+            this(number, cells, List.of());
+        }
+
         Cell cell(int column) {
             return column < cells.size() ? cells.get(column) : Cell.EMPTY;
         }
@@ -23,8 +36,12 @@ record Grid(String name, boolean splitsAtCommas, Supplier<Stream<Line>> lines) {
     }
 
     /** A cell's text, with nothing blank at its ends. */
-    record Cell(Kind kind, String text) {
+    record Cell(Kind kind, String text, CellFormat format) {
         static final Cell EMPTY = new Cell(Kind.TEXT, "");
+
+        Cell(Kind kind, String text) {
+            this(kind, text, CellFormat.GENERAL);
+        }
 
         enum Kind {
             TEXT,
@@ -34,7 +51,11 @@ record Grid(String name, boolean splitsAtCommas, Supplier<Stream<Line>> lines) {
             DATE,
             ERROR,
             /** A formula whose result the file does not hold. Its text is the formula. */
-            UNCALCULATED
+            UNCALCULATED,
+            /** Covered by another cell, whose value may or may not be meant for it too. It has no text. */
+            MERGED,
+            /** Its text has a phonetic guide mixed in. */
+            PHONETIC
         }
 
         static Cell of(String text) {

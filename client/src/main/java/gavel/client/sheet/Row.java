@@ -2,15 +2,19 @@ package gavel.client.sheet;
 
 import gavel.protocol.Money;
 import gavel.protocol.Names;
-import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** One row of a {@link Sheet}. A method that cannot read its cell throws an error that names the column. */
 public final class Row {
     private final Grid.Line line;
     private final Map<String, Integer> columns;
+    private final NavigableSet<Integer> values = new TreeSet<>();
+    private final Map<Integer, Money> amounts = new HashMap<>();
 
     Row(Grid.Line line, Map<String, Integer> columns) {
         this.line = line;
@@ -45,23 +49,41 @@ public final class Row {
     }
 
     public Optional<Money> optionalMoney(String column) {
-        return read(
+        Optional<Money> amount = read(
                 column,
                 cell -> cell.kind() == Grid.Cell.Kind.NUMBER
-                        ? Decimals.exact(cell.text(), new BigDecimal(cell.text()))
+                        ? cell.format().amount(cell.text())
                         : Decimals.parse(cell.text()));
+        amount.ifPresent(money -> amounts.put(columns.get(column), money));
+        return amount;
     }
 
     /** Empty if the cell is, or there is no such column. */
     public <T> Optional<T> text(String column, Function<String, T> parse) {
-        return read(column, cell -> parse.apply(Texts.restore(cell.text())));
+        return read(
+                column,
+                cell -> parse.apply(
+                        cell.kind() == Grid.Cell.Kind.NUMBER
+                                ? cell.format().name(cell.text())
+                                : Texts.restore(cell.text())));
     }
 
     public static IllegalArgumentException empty(String column) {
         return new Fault(column, "it is empty");
     }
 
+    /** The columns that have been read for a value. The others may hold any text. */
+    NavigableSet<Integer> values() {
+        return values;
+    }
+
+    /** The amounts that have been read, by column. */
+    Map<Integer, Money> amounts() {
+        return amounts;
+    }
+
     private <T> Optional<T> read(String column, Function<Grid.Cell, T> parse) {
+        Optional.ofNullable(columns.get(column)).ifPresent(values::add);
         return parsed(column, cell -> switch (cell.kind()) {
             case DATE ->
                 throw new IllegalArgumentException(
@@ -71,7 +93,7 @@ public final class Row {
                 throw new IllegalArgumentException(Texts.quote(cell.text())
                         + " has no value, because the workbook was saved without calculating it: open it in a"
                         + " spreadsheet, recalculate everything, and save it again");
-            case TEXT, NUMBER -> parse.apply(cell);
+            case TEXT, NUMBER, MERGED, PHONETIC -> parse.apply(cell);
         });
     }
 
@@ -79,11 +101,21 @@ public final class Row {
         try {
             return Optional.ofNullable(columns.get(column))
                     .map(line::cell)
+                    .map(Row::clear)
                     .filter(cell -> !cell.text().isEmpty())
                     .map(parse);
         } catch (IllegalArgumentException e) {
             throw new Fault(column, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static Grid.Cell clear(Grid.Cell cell) {
+        return switch (cell.kind()) {
+            case MERGED ->
+                throw new IllegalArgumentException("it is merged with another cell: unmerge them, and fill in each");
+            case PHONETIC -> throw new IllegalArgumentException("it has a phonetic guide: type it again without one");
+            default -> cell;
+        };
     }
 
     /** What is wrong with one cell. */

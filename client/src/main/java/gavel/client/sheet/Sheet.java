@@ -34,14 +34,8 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
     private static final int SIGNATURE_BYTES = 8;
     private static final int HEADINGS_SHOWN = 8;
 
-    /** Euros, perhaps for each MW or MWh. Thousands, cents and other currencies would change what the numbers mean. */
-    private static final String EUROS = "(in )?(euros?|eur|€)(( ?/ ?| per )\\p{L}+){0,2}";
-
-    private static final Pattern UNIT = Pattern.compile("( ?[(\\[]" + EUROS + "[)\\]]|,? " + EUROS + ")$");
-    private static final Pattern TOTAL = Pattern.compile(
-            "(?i)(grand |sub-?)?(total|totals|totale|totaal|sum|summe|zwischensumme|gesamt|gesamtsumme|gesamtergebnis)([ :(].*)?");
-
-    private static final Pattern SUBTOTAL = Pattern.compile("(?i)(grand total|sub-?total|zwischensumme)([ :(].*)?");
+    private static final Pattern UNIT =
+            Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS + ")$");
 
     /** What a kind of file has in it. The first required column says what each row is about. */
     public record Layout<T>(List<String> required, List<String> optional, Function<Row, T> read) {
@@ -71,6 +65,15 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
             } catch (IOException | UncheckedIOException | ExcelReaderException | IllegalArgumentException e) {
                 Throwable cause = e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e;
                 throw new IllegalArgumentException(source + " cannot be read: " + cause.getMessage(), e);
+            }
+        }
+
+        private boolean reads(Row row) {
+            try {
+                var _ = read.apply(row);
+                return true;
+            } catch (IllegalArgumentException e) {
+                return false;
             }
         }
 
@@ -113,15 +116,23 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         List<Grid.Line> lines = body(header);
         List<T> rows = new ArrayList<>();
         List<String> mistakes = new ArrayList<>();
+        Optional<Alignment> alignment = header.grid()
+                .separator()
+                .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads));
+        Totals totals = new Totals();
+        String subject = layout.required().getFirst();
         for (Grid.Line line : lines) {
             Row row = new Row(line, columns);
+            String name = line.cell(header.headings().indexOf(subject)).text();
+            boolean isLast = line.number() == lines.getLast().number();
             try {
-                checkWidth(header, line);
-                checkNoTotal(
-                        row,
-                        layout.required().getFirst(),
-                        line.number() == lines.getLast().number() ? TOTAL : SUBTOTAL);
+                alignment.ifPresent(text -> text.checkWidth(line));
+                if (Totals.isSuspect(name, isLast) && !layout.reads(row)) {
+                    throw Totals.refusal(subject, name);
+                }
                 rows.add(layout.read().apply(row));
+                alignment.ifPresent(text -> text.checkOneReading(line, row));
+                totals.check(subject, name, row, isLast);
             } catch (IllegalArgumentException e) {
                 mistakes.add("row " + line.number() + (e instanceof Row.Fault ? ", " : ": ") + e.getMessage()
                         + (line.number() == lines.getFirst().number() && hasNoDigit(line)
@@ -215,27 +226,5 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
 
     private static boolean hasNoDigit(Grid.Line line) {
         return line.cells().stream().flatMapToInt(cell -> cell.text().chars()).noneMatch(Character::isDigit);
-    }
-
-    private static void checkWidth(Header header, Grid.Line line) {
-        List<String> headings = header.headings();
-        if (header.grid().splitsAtCommas()
-                && (line.cells().size() > headings.size()
-                        || IntStream.range(0, headings.size())
-                                .anyMatch(i -> i > 0
-                                        && headings.get(i).isEmpty()
-                                        && !line.cell(i).text().isEmpty()))) {
-            throw new IllegalArgumentException(
-                    "it has more cells than the header has names: put an amount that has a comma in quotes");
-        }
-    }
-
-    private static void checkNoTotal(Row row, String column, Pattern total) {
-        row.note(column, text -> {
-            if (total.matcher(text).matches()) {
-                throw new IllegalArgumentException(Texts.quote(text) + " looks like a row of totals: delete it");
-            }
-            return text;
-        });
     }
 }

@@ -32,6 +32,14 @@ public final class Texts {
         return Names.checkLot(visible(typed));
     }
 
+    /** Throws if some of the text was lost in decoding, since it would then not match the same words typed elsewhere. */
+    public static String whole(String text) {
+        if (text.indexOf('\uFFFD') >= 0) {
+            throw new IllegalArgumentException(quote(text) + " has a damaged character: give it in UTF-8");
+        }
+        return text;
+    }
+
     /** Clean, and without the marks of direction and zero-width spaces that come along when text is copied. */
     static String visible(String text) {
         return isPlain(text) ? text : clean(INVISIBLE.matcher(text).replaceAll(""));

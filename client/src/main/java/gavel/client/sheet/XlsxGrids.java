@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -27,23 +28,29 @@ import org.jspecify.annotations.Nullable;
 /** The visible worksheets of a workbook. A formula counts as the value that was saved with it, if that was calculated. */
 final class XlsxGrids {
     private static final long MAX_UNPACKED_BYTES = 128 << 20;
-    private static final int MAX_COLUMNS = 256;
+    static final int MAX_COLUMNS = 256;
 
     /** What a spreadsheet keeps and shows. Past that, a stored 0.1 + 0.2 has only noise. */
     private static final MathContext SHOWN_DIGITS = new MathContext(15);
 
-    private static final Pattern FORMAT_LITERAL =
-            Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].|(?i:General|Standard)");
-    private static final Pattern DATE_PART = Pattern.compile("(?i)[dmyhs]");
+    /** How a workbook stores a character that XML cannot hold, such as a carriage return. */
+    private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
 
     /** Of 1 January 10000, where spreadsheets' dates end. */
     private static final BigDecimal END_OF_DATES = new BigDecimal(2_958_466);
 
+    private final Calculation calculation = new Calculation();
+    private final Formats formats = new Formats();
+    private final UnclearCells unclear = new UnclearCells();
+
     private XlsxGrids() {}
 
     static List<Grid> of(byte[] file) throws IOException {
+        return new XlsxGrids().read(file);
+    }
+
+    private List<Grid> read(byte[] file) throws IOException {
         boolean styled;
-        boolean calculated;
         try (ZipFile zip = ZipFile.builder().setByteArray(file).get()) {
             checkUnpackedSize(zip);
             if (zip.getEntry("mimetype") != null) {
@@ -53,14 +60,20 @@ final class XlsxGrids {
                 throw new IllegalArgumentException("it is a zip file but no xlsx workbook: save it as xlsx or CSV");
             }
             styled = hasStyles(zip);
-            calculated = !Calculation.isPending(zip);
+            Parts.scan(zip, List.of(calculation, formats, unclear));
         }
         // It reads from memory, so there is nothing to close.
         ReadableWorkbook workbook =
                 new ReadableWorkbook(new ByteArrayInputStream(file), new ReadingOptions(styled, true));
+        // A cell that names no style has the first.
+        String usual = workbook.getFormats().stream()
+                .limit(1)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("0");
         return workbook.getSheets()
                 .filter(sheet -> sheet.getVisibility() == SheetVisibility.VISIBLE)
-                .map(sheet -> new Grid(Texts.quote(sheet.getName()), false, () -> lines(sheet, calculated)))
+                .map(sheet -> new Grid(Texts.quote(sheet.getName()), Optional.empty(), () -> lines(sheet, usual)))
                 .toList();
     }
 
@@ -83,41 +96,43 @@ final class XlsxGrids {
         return !declared.contains("worksheet+xml") || declared.contains("styles+xml");
     }
 
-    private static Stream<Grid.Line> lines(org.dhatim.fastexcel.reader.Sheet sheet, boolean calculated) {
+    private Stream<Grid.Line> lines(org.dhatim.fastexcel.reader.Sheet sheet, String usualFormat) {
         try {
             return sheet.openStream()
                     .map(row -> new Grid.Line(
                             row.getRowNum(),
                             row.stream()
                                     .limit(MAX_COLUMNS)
-                                    .map(cell -> cell(cell, calculated))
-                                    .toList()));
+                                    .map(cell -> cell(cell, usualFormat))
+                                    .toList()))
+                    .map(line -> unclear.mark(sheet.getId(), line));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static Grid.Cell cell(@Nullable Cell cell, boolean calculated) {
+    private Grid.Cell cell(@Nullable Cell cell, String usualFormat) {
         if (cell == null) {
             return Grid.Cell.EMPTY;
         }
-        if (cell.getFormula() != null && (!calculated || cell.getRawValue() == null)) {
+        if (cell.getFormula() != null && (calculation.isPending() || cell.getRawValue() == null)) {
             return new Grid.Cell(Grid.Cell.Kind.UNCALCULATED, Texts.clean("=" + cell.getFormula()));
         }
         if (cell.getValue() instanceof BigDecimal number) {
             BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
             String digits = Math.abs(shown.scale()) < 40 ? shown.toPlainString() : shown.toString();
-            return isDate(cell)
+            CellFormat format = formats.of(Objects.toString(cell.getDataFormatId(), usualFormat));
+            return format.isDate()
                     ? new Grid.Cell(Grid.Cell.Kind.DATE, date(cell, number).orElse(digits))
-                    : new Grid.Cell(Grid.Cell.Kind.NUMBER, digits);
+                    : new Grid.Cell(Grid.Cell.Kind.NUMBER, digits, format);
         }
         return switch (cell.getType()) {
             case ERROR -> new Grid.Cell(Grid.Cell.Kind.ERROR, Objects.requireNonNullElse(cell.getRawValue(), "#"));
             case FORMULA ->
                 cell.getText().matches("#[A-Z/0]+[!?]?")
                         ? new Grid.Cell(Grid.Cell.Kind.ERROR, cell.getText())
-                        : Grid.Cell.of(cell.getText());
-            default -> Grid.Cell.of(cell.getText());
+                        : text(cell);
+            default -> text(cell);
         };
     }
 
@@ -132,9 +147,9 @@ final class XlsxGrids {
         return Optional.of((time.toLocalDate() + " " + time.toLocalTime()).replaceFirst(" 00:00$", ""));
     }
 
-    /** A spreadsheet that uses decimal commas turns a typed 12.05 into the twelfth of May, stored as about 46000. */
-    private static boolean isDate(Cell cell) {
-        String format = Objects.requireNonNullElse(cell.getDataFormatString(), "");
-        return DATE_PART.matcher(FORMAT_LITERAL.matcher(format).replaceAll("")).find();
+    private static Grid.Cell text(Cell cell) {
+        return Grid.Cell.of(ESCAPE.matcher(cell.getText())
+                .replaceAll(
+                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
     }
 }

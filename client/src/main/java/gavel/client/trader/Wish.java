@@ -22,7 +22,7 @@ public record Wish(String lot, Money amount, Optional<Money> deposit, String ref
                     row.lot("lot"),
                     row.money("amount"),
                     row.optionalMoney("deposit"),
-                    row.note("reference", Wish::checked).orElse(""),
+                    row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
                     Optional.of(row.number())));
 
     private static final int MAX_REFERENCE_LENGTH = 200;

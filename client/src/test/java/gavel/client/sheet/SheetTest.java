@@ -1,5 +1,11 @@
 package gavel.client.sheet;
 
+import static gavel.client.sheet.Workbooks.bids;
+import static gavel.client.sheet.Workbooks.rawWorkbook;
+import static gavel.client.sheet.Workbooks.texts;
+import static gavel.client.sheet.Workbooks.withoutStyles;
+import static gavel.client.sheet.Workbooks.workbook;
+import static gavel.client.sheet.Workbooks.zip;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,27 +15,16 @@ import gavel.client.Imports;
 import gavel.client.trader.Wish;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
-import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
-import org.apache.commons.compress.archivers.zip.ZipFile;
-import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,69 +217,5 @@ class SheetTest {
 
     private static List<Wish> read(byte[] file) {
         return Wish.FILE.read("bids", file).rows();
-    }
-
-    private static Worksheet bids(Workbook book, String name) {
-        Worksheet sheet = book.newWorksheet(name);
-        sheet.value(1, 0, "Lot");
-        sheet.value(1, 1, "Amount");
-        sheet.value(1, 2, "Reference");
-        return sheet;
-    }
-
-    private static byte[] workbook(Consumer<Workbook> fill) throws IOException {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        try (Workbook book = new Workbook(out, "test", "1.0")) {
-            fill.accept(book);
-        }
-        return out.toByteArray();
-    }
-
-    private static String texts(String... cells) {
-        return Stream.of(cells)
-                .map(text -> "<c t=\"inlineStr\"><is><t>" + text + "</t></is></c>")
-                .collect(Collectors.joining());
-    }
-
-    /** For what the library cannot write: a formula's stored value, and the settings for calculation. */
-    private static byte[] rawWorkbook(String inBook, String inSheet, String... rows) throws IOException {
-        String data = IntStream.range(0, rows.length)
-                .mapToObj(row -> "<row r=\"" + (row + 1) + "\">" + rows[row] + "</row>")
-                .collect(Collectors.joining());
-        Map<String, String> parts = parts(workbook(book -> bids(book, "Bids")));
-        parts.put("xl/workbook.xml", parts.get("xl/workbook.xml").replace("</workbook>", inBook + "</workbook>"));
-        parts.put(
-                "xl/worksheets/sheet1.xml",
-                "<worksheet><sheetData>" + data + "</sheetData>" + inSheet + "</worksheet>");
-        return zip(parts);
-    }
-
-    /** As a program that writes only values leaves it. */
-    private static byte[] withoutStyles(byte[] workbook) throws IOException {
-        Map<String, String> parts = parts(workbook);
-        parts.remove("xl/styles.xml");
-        parts.replaceAll((_, part) -> part.replaceAll("<[^<]*styles\\.xml[^>]*>", ""));
-        return zip(parts);
-    }
-
-    private static Map<String, String> parts(byte[] workbook) throws IOException {
-        Map<String, String> parts = new HashMap<>();
-        try (ZipFile zip = ZipFile.builder().setByteArray(workbook).get()) {
-            for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
-                parts.put(entry.getName(), new String(zip.getInputStream(entry).readAllBytes(), UTF_8));
-            }
-        }
-        return parts;
-    }
-
-    private static byte[] zip(Map<String, String> parts) throws IOException {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        try (ZipOutputStream zip = new ZipOutputStream(out)) {
-            for (Map.Entry<String, String> part : parts.entrySet()) {
-                zip.putNextEntry(new ZipEntry(part.getKey()));
-                zip.write(part.getValue().getBytes(UTF_8));
-            }
-        }
-        return out.toByteArray();
     }
 }

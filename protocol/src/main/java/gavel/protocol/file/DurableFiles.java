@@ -6,9 +6,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -52,6 +54,17 @@ public final class DurableFiles {
         return Objects.requireNonNull(path.toAbsolutePath().getParent(), "the root has no parent");
     }
 
+    /** The file that a write to this name replaces, behind any links. Throws if that is a pipe, a device or a folder. */
+    public static Path replaced(Path name) throws IOException {
+        if (Files.notExists(name, LinkOption.NOFOLLOW_LINKS)) {
+            return name;
+        }
+        if (!Files.readAttributes(name, BasicFileAttributes.class).isRegularFile()) {
+            throw new FileSystemException(name.toString(), null, "it is not an ordinary file");
+        }
+        return name.toRealPath();
+    }
+
     /** Gives a draft a name that nothing has, in one step. A rename would replace a file made a moment before. */
     private static void publish(Path draft, Path file) throws IOException {
         try {
@@ -65,8 +78,9 @@ public final class DurableFiles {
         Files.deleteIfExists(draft);
     }
 
-    private static void put(Path file, byte[] content, String permissions, boolean replace) {
+    private static void put(Path name, byte[] content, String permissions, boolean replace) {
         try {
+            Path file = replace ? replaced(name) : name;
             Path folder = parent(file);
             createFolder(folder);
             // A temporary file is its owner's alone from the start.

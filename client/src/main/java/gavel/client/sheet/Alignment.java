@@ -1,0 +1,126 @@
+package gavel.client.sheet;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Whether the cells of a line of text are under the headings that they were meant for. Text is typed, or written by
+ * scripts that quote nothing, so a cell may be left out or split in two. A line with two readings is refused.
+ */
+final class Alignment {
+    private static final Pattern SPLIT_AMOUNT = Pattern.compile(
+            "(?i)(€|EUR)? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(\\.[0-9]+)?) ?(€|EUR)?");
+
+    private final char separator;
+    private final List<String> headings;
+    private final Map<String, Integer> columns;
+    private final Predicate<Row> reads;
+    private final int named;
+
+    Alignment(char separator, List<String> headings, Map<String, Integer> columns, Predicate<Row> reads) {
+        this.separator = separator;
+        this.headings = headings;
+        this.columns = columns;
+        this.reads = reads;
+        this.named = filled(headings);
+    }
+
+    /** For faults that explain why a line cannot be read. */
+    void checkWidth(Grid.Line line) {
+        boolean tooWide = separator == ','
+                ? line.cells().size() > headings.size()
+                        || IntStream.range(1, line.cells().size())
+                                .anyMatch(i -> headings.get(i).isEmpty()
+                                        && !line.cell(i).text().isEmpty())
+                : filled(line) > headings.size();
+        if (tooWide) {
+            throw new IllegalArgumentException("it has more cells than the header has names: " + quoting());
+        }
+        if (line.unquoted().stream()
+                        .filter(inner -> reads.test(new Row(inner, columns)))
+                        .count()
+                > 1) {
+            throw new IllegalArgumentException("it opens a quote that takes in the rows below it: close the quote");
+        }
+    }
+
+    /** For a row that has been read, and so knows what each column holds. */
+    void checkOneReading(Grid.Line line, Row row) {
+        int missing = named - line.cells().size();
+        int extra = Math.max(line.cells().size() - headings.size(), filled(line) - named);
+        if (missing > 0 && separator == ',') {
+            splitAmount(line, row).ifPresent(amount -> {
+                throw new IllegalArgumentException(
+                        ("it has fewer cells than the header, so %s may be one amount or two:"
+                                        + " put one in quotes, or end the row with a comma for each empty cell")
+                                .formatted(Texts.quote(amount)));
+            });
+        }
+        if (missing > 0 && hasRival(line, row, -missing)) {
+            throw new IllegalArgumentException(
+                    "it has fewer cells than the header, and it is not clear which is left out: write the empty cells too");
+        }
+        if (extra > 0 && hasRival(line, row, extra)) {
+            throw new IllegalArgumentException("it has more cells than the header has names: " + quoting());
+        }
+    }
+
+    private Optional<String> splitAmount(Grid.Line line, Row row) {
+        int last = row.values().stream().mapToInt(Integer::intValue).max().orElse(0);
+        return IntStream.rangeClosed(0, last)
+                .filter(i -> row.amounts().containsKey(i) || !row.values().contains(i))
+                .mapToObj(i -> line.cell(i).text() + "," + line.cell(i + 1).text())
+                .filter(SPLIT_AMOUNT.asMatchPredicate())
+                .findFirst();
+    }
+
+    /**
+     * Whether the row also reads, with other values, if free text before one of its values has up to {@code most} cells
+     * more or, if that is negative, fewer.
+     */
+    private boolean hasRival(Grid.Line line, Row row, int most) {
+        int previous = -1;
+        for (int value : row.values()) {
+            int free = value - previous - 1;
+            int steps = most < 0 ? Math.min(-most, free) : Math.min(free, 1) * Math.min(most, filled(line));
+            for (int step = 1; step <= steps; step++) {
+                int shift = step * Integer.signum(most);
+                Map<String, Integer> shifted = new HashMap<>(columns);
+                shifted.replaceAll((_, column) -> column < value ? column : column + shift);
+                boolean differs = row.values().tailSet(value).stream()
+                        .anyMatch(column -> !line.cell(column).equals(line.cell(column + shift)));
+                if (differs && reads.test(new Row(line, shifted))) {
+                    return true;
+                }
+            }
+            previous = value;
+        }
+        return false;
+    }
+
+    private String quoting() {
+        return switch (separator) {
+            case ',' -> "put an amount that has a comma in quotes";
+            case ';' -> "put text that has a semicolon in quotes, and give each column a heading";
+            default -> "put text that has a tab in quotes, and give each column a heading";
+        };
+    }
+
+    private static int filled(Grid.Line line) {
+        return filled(line.cells().stream().map(Grid.Cell::text).toList());
+    }
+
+    /** How many there are without the empty ones at the end. */
+    private static int filled(List<String> texts) {
+        int count = texts.size();
+        while (count > 0 && texts.get(count - 1).isEmpty()) {
+            count--;
+        }
+        return count;
+    }
+}

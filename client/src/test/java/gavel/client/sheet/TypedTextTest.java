@@ -1,0 +1,96 @@
+package gavel.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.client.Imports;
+import gavel.client.trader.Wish;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** CSV as people type it, and as scripts write it. A slash stands for the end of a line. */
+class TypedTextTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lot;note;amount/a;orders 17;18;150,00         | row 2: it has more cells than the header
+            lot\tnote\tamount/a\torders 17\t18\t150,00    | row 2: it has more cells than the header
+            lot;note;amount;/a;orders 17;18;150,00        | row 2: it has more cells than the header
+            lot;note;amount;deposit/a;orders 17;18;150;   | row 2: it has more cells than the header
+            lot,note,amount,balance/b,,1,2/a,150.00,98000 | row 3: it has fewer cells than the header
+            lot;reference;amount;deposit/a;150;500        | row 2: it has fewer cells than the header
+            lot;x;y;amount;z;w/a;150;7;9                  | row 2: it has fewer cells than the header
+            lot,amount,deposit,reference/a,1,200.00       | "1,200.00" may be one amount or two
+            lot,amount,deposit,reference/a,12,50          | "12,50" may be one amount or two
+            lot,mw,amount,note,by/a,2,5,100               | "2,5" may be one amount or two
+            """)
+    void aRowWithTwoReadingsIsRefused(String lines, String message) {
+        assertThatThrownBy(() -> read(lines)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lot;amount;deposit;reference/7;98          | 7 98.00 -
+            lot,amount,deposit,reference/7,98          | 7 98.00 -
+            lot;amount;deposit;reference/a;98;500      | a 98.00 500.00
+            lot,amount,deposit,reference/a,98,2000     | a 98.00 2000.00
+            lot,amount,deposit,reference/a,12,50,      | a 12.00 50.00
+            lot,note,amount,balance/a,March,98         | a 98.00 -
+            lot;amount;note;deposit/a;98;March         | a 98.00 -
+            lot;note;amount/a;17;98;                   | a 98.00 -
+            lot;note;amount;/a;17;98                   | a 98.00 -
+            lot;amount;/a;98;ask Tuesday               | a 98.00 -
+            lot;amount/a;98,-                          | a 98.00 -
+            lot;amount/a;1.000,-                       | a 1000.00 -
+            lot,amount,note/a,98,"Peak" hours          | a 98.00 -
+            lot,note,amount/a,"two/lines, or so",98    | a 98.00 -
+            lot,amount,note/a,98,"say/""when""/" /b,1, | a 98.00 - b 1.00 -
+            lot;amount/total;98                        | total 98.00 -
+            lot;amount/a;1/total;98/b;2                | a 1.00 - total 98.00 - b 2.00 -
+            """)
+    void anOrdinaryRowIsRead(String lines, String expected) {
+        assertThat(read(lines)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lot,amount,reference/z,5,/a,1,"peak/b,2,base/c,3,"night" | row 3
+            lot;amount;note/a;1;"peak/b;x;"Wind AG"                  | row 2
+            lot;amount;note/z;5;same/a;1;"/b;2;"                     | row 3
+            lot;note;amount/a;";1/b;";2                              | row 2
+            """)
+    void aQuoteThatTakesInOtherRowsIsRefused(String lines, String row) {
+        assertThatThrownBy(() -> read(lines)).hasMessageContainingAll(row, "opens a quote");
+    }
+
+    @Test
+    void aTotalAmongTheRowsIsRefused() {
+        assertThatThrownBy(() -> read("lot;amount/a;1/b;2/Total;3/c;4/d;5/Total south;9/e;1"))
+                .hasMessageContainingAll("row 4, column lot: \"Total\" looks like", "row 7, column lot");
+    }
+
+    @Test
+    void anAccountMayBeCalledTotal() {
+        String key = SigningKey.generate(new Random(1)).verifyingKey().toString();
+        byte[] file = ("account,key\nanna," + key + "\ntotal," + key).getBytes(UTF_8);
+        assertThat(Imports.ACCOUNTS.read("accounts", file).rows()).hasSize(2);
+    }
+
+    @Test
+    void aReferenceThatWasGarbledIsRefused() {
+        assertThatThrownBy(() -> read("lot;amount;reference/a;1;M\uFFFDller"))
+                .hasMessageContaining("damaged character");
+    }
+
+    private static String read(String lines) {
+        return Wish.FILE.read("bids", lines.replace("/", "\r\n").getBytes(UTF_8)).rows().stream()
+                .map(wish -> wish.lot() + " " + wish.amount() + " "
+                        + wish.deposit().map(Money::toString).orElse("-"))
+                .collect(Collectors.joining(" "));
+    }
+}
