@@ -3,6 +3,7 @@ package gavel.node.api;
 import gavel.core.Self;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
+import gavel.core.refill.Refill;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.node.net.FairQueue;
 import gavel.protocol.api.EntryQuestion;
@@ -11,6 +12,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.HashMap;
@@ -33,7 +35,7 @@ final class OwnEntryRoute {
     private record Asked(Digest auction, EntryQuestion question, int bytes, int indexed) {}
 
     /** What the core's thread adds. {@code news} follows on from {@code asked.indexed()}. */
-    private record Granted(Asked asked, String account, List<Digest> unsettled, List<Held> news) {}
+    private record Granted(Asked asked, String account, List<Digest> unsettled, boolean settled, List<Held> news) {}
 
     private final Backend backend;
     private final Self self;
@@ -103,7 +105,11 @@ final class OwnEntryRoute {
                 backend.ledger().unsettled().stream().map(Auction::id).toList();
         List<Held> news =
                 unsettled.contains(auction) ? backend.validator().heldBatches(auction, asked.indexed()) : List.of();
-        Granted granted = new Granted(asked, account, unsettled, news);
+        boolean settled = backend.ledger()
+                .ended(auction)
+                .filter(end -> end.stage() == Stage.SETTLED)
+                .isPresent();
+        Granted granted = new Granted(asked, account, unsettled, settled, news);
         onThread(request, asked.bytes(), () -> request.replyEncoded(request.encode(answer(granted))));
     }
 
@@ -132,13 +138,19 @@ final class OwnEntryRoute {
                     .forEach(index::add);
         }
         double start = (self.validator() - 1.0) / self.cluster().size();
-        return shares.run(granted.account(), () -> index(auction).answer(question.key(), question.body(), start));
+        return shares.run(
+                granted.account(),
+                () -> index(auction, granted.settled()).answer(question.key(), question.body(), start));
     }
 
-    private EntryIndex index(Digest auction) {
+    private EntryIndex index(Digest auction, boolean settled) {
         EntryIndex index = live.get(auction);
         if (index == null) {
             backend.requireUnarchived(auction);
+            // A part would count towards the asker's quorum as the whole, and be kept.
+            if (settled && !ended.containsKey(auction) && !Refill.isWhole(self.store(), auction)) {
+                throw new Problem(Problem.Kind.NOT_READY, "it has yet to fetch all of this auction");
+            }
             index = ended.computeIfAbsent(auction, this::storedIndex);
             ended.putLast(auction, index);
             if (ended.size() > ENDED_KEPT) {

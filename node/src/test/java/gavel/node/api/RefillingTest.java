@@ -7,21 +7,27 @@ import gavel.client.Network;
 import gavel.client.Times;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
+import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -34,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RefillingTest {
     private static final int LAST = 4;
+    private static final SigningKey ANNA = SigningKey.generate(new SecureRandom());
 
     private final List<Node> nodes = new ArrayList<>();
 
@@ -51,6 +58,11 @@ class RefillingTest {
         }
         Digest old;
         try (Network network = new Network(cluster)) {
+            network.client()
+                    .exchange(LocalRoster.EXCHANGE)
+                    .order(new Instruction.Enrol(
+                            List.of(new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()))))
+                    .join();
             old = settle(network.client(), "old");
             settle(network.client(), "latest");
         }
@@ -77,11 +89,25 @@ class RefillingTest {
             assertThat(List.of(Urls.listing(Digest.ZERO), Urls.shares(old, 0) + "?page=1"))
                     .map(status::applyAsInt)
                     .containsExactly(404, 404);
+            assertThat(askForOwnEntries(http, cluster, old)).isEqualTo(503);
 
             withheld.set(false);
             LocalRoster.await("the listing is served", () -> status.applyAsInt(Urls.listing(old)) == 200);
             LocalRoster.await("the shares are served", () -> status.applyAsInt(Urls.shares(old, 0)) == 200);
+            LocalRoster.await("the entries are served", () -> askForOwnEntries(http, cluster, old) == 200);
         }
+    }
+
+    private static int askForOwnEntries(HttpClient http, Cluster cluster, Digest auction) {
+        EntryQuestion question = EntryQuestion.sign(
+                cluster, auction, ANNA, new EntryQuestion.Body(LAST, Times.nowNs(), 1, new byte[0], new byte[0]));
+        return http.sendAsync(
+                        HttpRequest.newBuilder(PlainHttp.address(cluster, LAST, Urls.ownEntries(auction)))
+                                .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(question)))
+                                .build(),
+                        BodyHandlers.discarding())
+                .join()
+                .statusCode();
     }
 
     private static Digest settle(Client client, String name) {
