@@ -42,10 +42,17 @@ public final class Refill {
 
     private static final long PATIENCE_NS = Duration.ofSeconds(10).toNanos();
 
+    /** While a peer that is heard may have the auction, since a slow link looks like a liar that gives nothing. */
+    private static final long HOPEFUL_PATIENCE_NS = Duration.ofMinutes(5).toNanos();
+
     /** The work on one auction. */
     private static final class Turn {
         final Ended ended;
         final BitSet archivedBy = new BitSet();
+
+        /** The peers that last said that they cannot give all of it, be it archived or not. */
+        final BitSet lackedBy = new BitSet();
+
         boolean recalled;
 
         @Nullable
@@ -121,13 +128,23 @@ public final class Refill {
     public void onMessage(int sender, RefillMessage message) {
         switch (message) {
             case RefillMessage.Lacks(Digest auction) -> {
-                if (isArchived(auction)) {
-                    self.send(sender, new RefillMessage.Archived(auction));
+                if (sender != self.validator()) {
+                    self.send(
+                            sender,
+                            isArchived(auction)
+                                    ? new RefillMessage.Archived(auction)
+                                    : new RefillMessage.Kept(auction, isWhole(self.store(), auction)));
                 }
             }
+            case RefillMessage.Kept(Digest auction, boolean whole) ->
+                turn(auction).ifPresent(current -> {
+                    current.archivedBy.clear(sender);
+                    current.lackedBy.set(sender, !whole);
+                });
             case RefillMessage.Archived(Digest auction) ->
                 turn(auction).ifPresent(current -> {
                     current.archivedBy.set(sender);
+                    current.lackedBy.set(sender);
                     if (current.archivedBy.cardinality() >= self.cluster().quorum() - 1 && lacksBids(current)) {
                         leaveToArchives(current);
                     }
@@ -174,7 +191,7 @@ public final class Refill {
         Reopening reopening = current.reopening;
         if (Opening.isStored(self.store(), current.ended.id())) {
             awaitRows(current);
-        } else if (reopening != null && reopening.starvedNs() > PATIENCE_NS) {
+        } else if (reopening != null && reopening.starvedNs() > patienceNs(current)) {
             giveWay(current);
         } else {
             self.broadcast(new RefillMessage.Lacks(current.ended.id()));
@@ -190,7 +207,7 @@ public final class Refill {
     private void awaitRows(Turn current) {
         if (!lacksRows(current)) {
             end(current);
-        } else if (isInAnArchive(current)) {
+        } else if (isOnlyInArchives(current)) {
             leaveToArchives(current);
         } else {
             self.broadcast(new RefillMessage.Lacks(current.ended.id()));
@@ -224,14 +241,25 @@ public final class Refill {
         return copier.starved().equals(Optional.of(current.ended.id()));
     }
 
-    /** Any 2q - n peers include an honest one, whose archive then has the auction. */
-    private boolean isInAnArchive(Turn current) {
-        return current.archivedBy.cardinality() >= self.cluster().overlap();
+    /**
+     * Any 2q - n peers include an honest one, whose archive then has the auction. Silence says nothing: a peer that is
+     * down or cut off may have kept it. So as many as are sure to answer must have said that they have not.
+     */
+    private boolean isOnlyInArchives(Turn current) {
+        return current.archivedBy.cardinality() >= self.cluster().overlap()
+                && current.lackedBy.cardinality() >= self.cluster().quorum() - 1;
+    }
+
+    private long patienceNs(Turn current) {
+        boolean hopeless = current.lackedBy.cardinality() >= self.cluster().quorum() - 1
+                && self.liveness().living().stream()
+                        .allMatch(peer -> peer == self.validator() || current.lackedBy.get(peer));
+        return hopeless ? PATIENCE_NS : HOPEFUL_PATIENCE_NS;
     }
 
     /** Nobody gives its batches. */
     private void giveWay(Turn current) {
-        if (isInAnArchive(current)) {
+        if (isOnlyInArchives(current)) {
             leaveToArchives(current);
         } else {
             lacking.add(current.ended);

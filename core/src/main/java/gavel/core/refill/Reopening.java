@@ -18,18 +18,25 @@ final class Reopening {
     private final Lanes lanes;
     private final Opening opening;
     private long fetchedNs;
+    private int batches;
 
     /** @param auction as the log had it at the settlement */
     Reopening(Self self, KeyShare share, Auction auction) {
         this.self = self;
         this.fetchedNs = self.host().monotonicNs();
-        this.lanes = new Lanes(self, () -> auction, () -> false, _ -> 0, _ -> 0, this::onFirm, () -> {});
+        this.lanes = new Lanes(self, () -> auction, () -> false, _ -> 0, _ -> 0, this::onProgress, () -> {});
         this.opening = new Opening(self, share, auction, lanes.firm(), _ -> {}, () -> {});
         lanes.cut(auction.cut(self.shard()).orElseThrow());
     }
 
     void tick() {
         lanes.round();
+        // Batches come from the top of each lane down, so none is firm until nearly all are here.
+        int arrived = lanes.heldBatches(batches).size();
+        if (arrived > 0) {
+            batches += arrived;
+            onProgress();
+        }
         opening.advance();
     }
 
@@ -51,7 +58,7 @@ final class Reopening {
         opening.stop();
     }
 
-    private void onFirm() {
+    private void onProgress() {
         fetchedNs = self.host().monotonicNs();
     }
 }

@@ -32,6 +32,7 @@ class RefillTest {
 
     private final ManualHost host = new ManualHost();
     private Refill refill;
+    private boolean othersHaveLostIt = true;
 
     @BeforeEach
     void startAfterASettlement() {
@@ -57,6 +58,11 @@ class RefillTest {
         storeTheOpening();
         storeTheResult();
 
+        othersHaveLostIt = false;
+        runWhileTheySayArchived(12, 120);
+        assertThat(isLeftToArchives()).as("on the silence of the others").isFalse();
+
+        othersHaveLostIt = true;
         runWhileTheySayArchived(6, 120);
         assertThat(isLeftToArchives()).isFalse();
         assertThat(refill.isIdle()).isFalse();
@@ -116,6 +122,8 @@ class RefillTest {
             for (RefillMessage.Lacks lacks : host.take(RefillMessage.Lacks.class)) {
                 IntStream.rangeClosed(1, peers)
                         .forEach(peer -> refill.onMessage(peer, new RefillMessage.Archived(lacks.auction())));
+                IntStream.rangeClosed(peers + 1, othersHaveLostIt ? 20 : 0)
+                        .forEach(peer -> refill.onMessage(peer, new RefillMessage.Kept(lacks.auction(), false)));
             }
             host.runMs(TICK_MS);
         }

@@ -1,0 +1,118 @@
+package gavel.core.refill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Agenda;
+import gavel.core.NetworkedHost;
+import gavel.core.Peer;
+import gavel.core.TestCluster;
+import gavel.core.Validator;
+import gavel.core.VirtualHost;
+import gavel.core.lane.Sender;
+import gavel.core.message.Message;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Six whole validators in memory, with a quorum of four, that have settled an auction with many batches in each lane. */
+final class SettledShard {
+    /** Stands between the others and validator 1. */
+    interface Link {
+        void carry(int from, Message message, Consumer<Message> deliver);
+    }
+
+    static final int SIZE = 6;
+    static final int BATCHES_PER_LANE = 12;
+
+    private static final TestCluster KEYS = TestCluster.of(SIZE, 4, 1);
+    private static final Duration HOP = Duration.ofMillis(2);
+
+    final Agenda agenda = new Agenda();
+    final Digest auction;
+    Link toFirst = (_, message, deliver) -> deliver.accept(message);
+
+    private final Random random = new Random(1);
+    private final Map<Integer, NetworkedHost> hosts = new TreeMap<>();
+    private final Map<Integer, Validator> validators = new TreeMap<>();
+
+    SettledShard() {
+        for (int validator = 1; validator <= SIZE; validator++) {
+            start(validator, Validator::genesis);
+        }
+        SigningKey anna = SigningKey.generate(random);
+        Listing listing = new Listing("day", Duration.ofSeconds(8).toNanos(), List.of(Listing.Lot.named("north")));
+        auction = listing.id(KEYS.cluster());
+        Sealer sealer = new Sealer(KEYS.cluster(), auction);
+        agenda.runFor(Duration.ofSeconds(1));
+        order(new Instruction.Enrol(List.of(new Instruction.Enrolment("anna", anna.verifyingKey(), Optional.empty()))));
+        order(new Instruction.Credit("in", List.of(new Instruction.Transfer("anna", new Money(1_000)))));
+        order(new Instruction.ListAuction(listing, sealer.reserves(List.of(Money.ZERO), random)));
+        var draft = new Sealer.Draft(new Sealer.Bidder(anna, 0), 0, new Money(1), new Money(1), Optional.empty());
+        for (int batch = 0; batch < BATCHES_PER_LANE; batch++) {
+            validators.forEach((_, validator) -> validator.submit(
+                    auction, sealer.bids(Collections.nCopies(3, draft), random), new Sender(1, true), _ -> {}));
+            agenda.runFor(Duration.ofMillis(100));
+        }
+        agenda.runFor(Duration.ofSeconds(20));
+        assertThat(hosts.keySet()).allMatch(this::isWhole);
+    }
+
+    void replaceFirstDisk() {
+        hosts.get(1).crash();
+        start(1, _ -> {});
+    }
+
+    /** Says whether validator 1 finished its refill in that time. */
+    boolean refillsWithin(Duration limit) {
+        return agenda.runUntil(limit, () -> !validators.get(1).refilling());
+    }
+
+    boolean isWhole(int validator) {
+        return Refill.isWhole(hosts.get(validator), auction);
+    }
+
+    boolean firstHasLeftItToArchives() {
+        return Refill.ARCHIVED.get(hosts.get(1), auction).isPresent();
+    }
+
+    private void order(Instruction instruction) {
+        Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction);
+        validators.forEach((_, validator) -> validator.log().submit(order));
+        agenda.runFor(Duration.ofSeconds(1));
+    }
+
+    private void start(int number, Consumer<NetworkedHost> prepare) {
+        NavigableMap<byte[], byte[]> disk = VirtualHost.emptyDisk();
+        Peer self = new Peer(number, 0);
+        NetworkedHost host = new NetworkedHost(agenda, random, disk, (to, message) -> send(self, to, message));
+        prepare.accept(host);
+        Validator validator = new Validator(
+                KEYS.cluster(), self, KEYS.identity(number), KEYS.shares().get(number - 1), host);
+        hosts.put(number, host);
+        validators.put(number, validator);
+        host.after(Duration.ZERO, validator::start);
+    }
+
+    private void send(Peer from, Peer to, Message message) {
+        Consumer<Message> deliver = arrived ->
+                agenda.after(HOP, () -> validators.get(to.validator()).onMessage(from, arrived));
+        if (to.validator() == 1 && from.validator() != 1) {
+            toFirst.carry(from.validator(), message, deliver);
+        } else {
+            deliver.accept(message);
+        }
+    }
+}

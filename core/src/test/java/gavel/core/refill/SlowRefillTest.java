@@ -1,0 +1,75 @@
+package gavel.core.refill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.message.LaneMessage;
+import gavel.core.message.Message;
+import gavel.core.message.RefillMessage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Validator 1 gets a new disk, and batches reach it slowly or not at all. */
+class SlowRefillTest {
+    private final SettledShard shard = new SettledShard();
+
+    @Test
+    void anAuctionThatIsComingSlowlyIsNotLeftToTheArchives() {
+        shard.toFirst = (from, message, deliver) -> {
+            Message told = asIfArchivedBy(List.of(5, 6), from, message);
+            if (told instanceof LaneMessage.Batches reply) {
+                shard.agenda.after(Duration.ofMillis(1_500), () -> deliver.accept(upTo(1, reply)));
+            } else {
+                deliver.accept(told);
+            }
+        };
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Duration.ofMinutes(2))).isTrue();
+        assertThat(shard.firstHasLeftItToArchives()).isFalse();
+        assertThat(shard.isWhole(1)).isTrue();
+    }
+
+    @Test
+    void anAuctionIsNotLeftToTheArchivesWhileThoseWhoKeptItAreOutOfReach() {
+        long backAtNs = shard.agenda.nowNs() + Duration.ofMinutes(6).toNanos();
+        shard.toFirst = (from, message, deliver) -> {
+            boolean ofTheRefill = message instanceof LaneMessage.Batches || message instanceof RefillMessage;
+            if (from >= 5 || !ofTheRefill || shard.agenda.nowNs() > backAtNs) {
+                deliver.accept(asIfArchivedBy(List.of(5, 6), from, message));
+            }
+        };
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Duration.ofMinutes(6))).isFalse();
+        assertThat(shard.refillsWithin(Duration.ofMinutes(1))).isTrue();
+        assertThat(shard.isWhole(1)).isTrue();
+    }
+
+    @Test
+    void anAuctionThatSomeHaveArchivedAndTheRestHaveLostIsLeftToTheArchives() {
+        shard.toFirst = (from, message, deliver) -> deliver.accept(
+                switch (asIfArchivedBy(List.of(5, 6), from, message)) {
+                    case LaneMessage.Batches reply -> upTo(0, reply);
+                    case RefillMessage.Kept kept -> new RefillMessage.Kept(kept.auction(), false);
+                    case Message other -> other;
+                });
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Duration.ofSeconds(30))).isTrue();
+        assertThat(shard.firstHasLeftItToArchives()).isTrue();
+    }
+
+    private static Message asIfArchivedBy(List<Integer> archivists, int from, Message message) {
+        return switch (message) {
+            case RefillMessage.Kept kept when archivists.contains(from) -> new RefillMessage.Archived(kept.auction());
+            case LaneMessage.Batches reply when archivists.contains(from) -> upTo(0, reply);
+            default -> message;
+        };
+    }
+
+    /** As if the batches were so large that a reply held no more. */
+    private static LaneMessage.Batches upTo(int batches, LaneMessage.Batches reply) {
+        return new LaneMessage.Batches(
+                reply.auction(),
+                reply.asked(),
+                reply.batches().stream().limit(batches).toList());
+    }
+}
