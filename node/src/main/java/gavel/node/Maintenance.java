@@ -10,13 +10,14 @@ import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** The store of a process that is stopped, for moving auctions to an archive and back. */
 public final class Maintenance implements AutoCloseable {
@@ -30,7 +31,7 @@ public final class Maintenance implements AutoCloseable {
         this.cluster = ClusterFile.read(config.cluster());
         this.self = config.peerIn(cluster, KeyFolder.open(config.keys()));
         DataFolder data = new DataFolder(config.data());
-        if (!Files.isDirectory(data.store(cluster))) {
+        if (!Presence.isFolder(data.store(cluster))) {
             throw new IllegalArgumentException(data.store(cluster) + " does not exist");
         }
         this.database = data.openUndamaged(cluster, self);
@@ -52,16 +53,23 @@ public final class Maintenance implements AutoCloseable {
         }
         Path file = folder.resolve("%s-%s-validator-%d-shard-%d.zip"
                 .formatted(auction.name(), auction.id().toString().substring(0, 12), self.validator(), self.shard()));
+        // No store can tell whether it has all of a cancelled auction, so its file only ever grows.
+        if (auction.stage() == Stage.CANCELLED && Presence.exists(file)) {
+            archive.addLacking(file, auction.id());
+        }
         archive.moveOut(auction.id(), auction.name(), file);
         return file;
     }
 
     public Archive.Manifest restore(Path file) throws IOException {
         Archive.Manifest manifest = archive.check(file);
+        Optional<Ended> ended = ledger().ended(manifest.auction());
         if (archive.holds(manifest.auction())) {
             archive.moveIn(file, manifest.auction());
-        } else if (ledger().ended(manifest.auction()).filter(this::isWhole).isEmpty()) {
+        } else if (ended.filter(this::isWhole).isEmpty()) {
             throw new IOException(unready("cannot take " + manifest.name() + " back"));
+        } else if (ended.get().stage() == Stage.CANCELLED) {
+            archive.addLacking(file, manifest.auction());
         }
         return manifest;
     }

@@ -2,6 +2,7 @@ package gavel.node;
 
 import gavel.core.Host;
 import gavel.core.Peer;
+import gavel.core.Store;
 import gavel.core.Validator;
 import gavel.core.message.Message;
 import gavel.core.recovery.Recovery;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -159,10 +161,20 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Gives a new data folder the mark of a first start. It does nothing the second time, even if the folder is empty
-     * again, and nothing to a store that has run without one, which may be half refilled. Returns whether it did anything.
+     * Gives a new data folder the mark of a first start, for a caller that knows that the process has never run. It does
+     * nothing the second time, even if the folder is empty again, and nothing to a store that has run without one, which
+     * may be half refilled. Returns whether it did anything.
      */
     public static boolean genesis(NodeConfig config) {
+        return genesis(config, Validator::genesis);
+    }
+
+    /** The same for a caller that cannot know. See {@link Recovery#genesisIfAllAgree}. */
+    public static boolean genesisIfAllAgree(NodeConfig config) {
+        return genesis(config, Recovery::genesisIfAllAgree);
+    }
+
+    private static boolean genesis(NodeConfig config, Consumer<Store> mark) {
         Cluster cluster = ClusterFile.read(config.cluster());
         KeyFolder keys = KeyFolder.open(config.keys());
         if (keys.hadGenesis(cluster, config.shard())) {
@@ -172,7 +184,7 @@ public final class Node implements AutoCloseable {
         boolean isNew;
         // A damaged store is a lost disk, so it must not be swapped for an empty one here.
         try (var database = new DataFolder(config.data()).openUndamaged(cluster, self)) {
-            isNew = markIfNew(database, self);
+            isNew = markIfNew(database, self, mark);
         }
         keys.markGenesis(cluster, config.shard());
         return isNew;
@@ -181,7 +193,7 @@ public final class Node implements AutoCloseable {
     /** Starts a process of a new cluster that keeps nothing. */
     public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
         Database database = Database.inMemory();
-        markIfNew(database, seat.site().self());
+        markIfNew(database, seat.site().self(), Validator::genesis);
         return new Node(seat, database, wrap, (_, _) -> true, _ -> true);
     }
 
@@ -250,14 +262,14 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private static boolean markIfNew(Database database, Peer self) {
+    private static boolean markIfNew(Database database, Peer self, Consumer<Store> mark) {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         DiskStore store = new DiskStore(database, Runnable::run, durable::completeExceptionally, _ -> {});
         try {
             if (Recovery.hasBooted(store, self.validator())) {
                 return false;
             }
-            Validator.genesis(store);
+            mark.accept(store);
             store.afterSync(() -> durable.complete(null));
             durable.join();
             return true;

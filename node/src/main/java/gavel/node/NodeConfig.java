@@ -5,6 +5,7 @@ import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
 import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.SocketAddress;
 import java.nio.file.Path;
@@ -45,12 +46,17 @@ public record NodeConfig(
         Path base = DurableFiles.parent(file);
         Path keys = base.resolve(config.keys).normalize();
         Path data = base.resolve(config.data).normalize();
-        if (keys.startsWith(data)) {
-            throw new IllegalArgumentException(
-                    file + ": the key folder is inside the data folder, where it would be lost with the data");
-        }
+        requireApart(keys, data);
         return new NodeConfig(
                 base.resolve(config.cluster).normalize(), keys, data, config.shard, config.listen, config.metrics);
+    }
+
+    public static void requireApart(Path keys, Path data) {
+        if (Presence.isWithin(keys, data)) {
+            throw new IllegalArgumentException(
+                    "the key folder is inside the data folder, where it would be lost with the data: %s is in %s"
+                            .formatted(keys, data));
+        }
     }
 
     /** By default on the loopback, at a port that follows from the API's, so that each process of a host has its own. */

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
         name = "genesis",
         description = {
             "Prepare the data folder of a shard other than 0 for its first start. The ceremony does this for shard 0.",
-            "Never use it after losing a disk: just run the process, and it refills."
+            "The shard begins once all of its processes are up. A lost disk needs no genesis: it refills."
         },
         footer = "  gavel validator genesis /etc/gavel/validator-1.json")
 final class Genesis extends Action {
@@ -25,17 +25,17 @@ final class Genesis extends Action {
     @Override
     protected Exit run() {
         NodeConfig config = configFile.read();
-        // If the shard has begun, this may be a lost disk whose key folder was lost with it. Refilling is right for
-        // both.
         boolean begun = Probe.shard(ClusterFile.read(config.cluster()), config.shard()).stream()
                 .anyMatch(probe ->
                         probe instanceof Probe.Answered peer && peer.health().active());
-        boolean written = !begun && Node.genesis(config);
+        boolean written = !begun && Node.genesisIfAllAgree(config);
         print(
                 new Done(written),
                 out -> out.println(
                         written
-                                ? config.data() + " is ready for its first start."
+                                ? config.data()
+                                        + " is ready for its first start. The shard begins once every validator's process is"
+                                        + " up. If it has begun before, this one refills instead."
                                 : "Nothing to do: this shard has begun. Run the process, and it fetches what it lacks."));
         return Exit.OK;
     }

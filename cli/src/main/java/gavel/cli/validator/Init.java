@@ -7,10 +7,11 @@ import gavel.node.keys.KeyFolder;
 import gavel.protocol.Names;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Drafts;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,11 +60,13 @@ final class Init extends Action {
         Path keysPath = keys == null ? Path.of("keys") : keys.toAbsolutePath();
         Path dataPath = data == null ? Path.of("data") : data.toAbsolutePath();
         Path memberFile = folder.resolve(name + ".member.json");
-        if (Files.exists(configFile(0))) {
+        if (Presence.exists(configFile(0))) {
             throw new FileAlreadyExistsException(configFile(0).toString());
         }
 
         Path keyFolder = folder.resolve(keysPath);
+        NodeConfig.requireApart(keyFolder, folder.resolve(dataPath));
+        Drafts.removeAbandoned(keyFolder);
         KeyFolder identity = KeyFolder.exists(keyFolder)
                 ? KeyFolder.open(keyFolder)
                 : KeyFolder.create(

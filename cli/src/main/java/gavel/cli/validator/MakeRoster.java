@@ -6,8 +6,8 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Presence;
 import gavel.wire.MalformedException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -69,7 +69,7 @@ final class MakeRoster extends Action {
                         .orElseThrow(() -> missing("--exchange")),
                 predecessor.map(Cluster::id),
                 members);
-        if (Files.exists(out) && !isRoster(out)) {
+        if (Presence.exists(out) && !isRoster(out)) {
             throw new IllegalArgumentException(out + " already exists, and is not a roster");
         }
         ClusterFile.ROSTER.write(out, roster);

@@ -10,7 +10,11 @@ import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Reader;
 import gavel.client.Times;
+import gavel.core.Peer;
+import gavel.core.Table;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.store.DataFolder;
+import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -133,6 +137,48 @@ class AdministratorTest {
                 2,
                 "not a member");
         admin.refused("validator run @1/a/validator-0.json", 2, "cluster.json does not exist");
+    }
+
+    @Test
+    void keysInsideTheDataFolderAreRefusedBeforeAnythingIsWritten() throws IOException {
+        Path data = Files.createDirectory(folder.resolve("data"));
+        Files.createSymbolicLink(folder.resolve("alias"), data);
+        for (String keys : List.of("data/keys", "data/shard-0/keys", "alias/keys", "new/../data")) {
+            admin.refused(
+                    "validator init @a --name a --endpoint h:1:2 --data @data --keys @" + keys,
+                    2,
+                    "the key folder is inside the data folder");
+        }
+        assertThat(data).isEmptyDirectory();
+        assertThat(folder.resolve("a")).doesNotExist();
+    }
+
+    @Test
+    void theRepeatOfAKilledCommandRemovesItsSecretDrafts() throws IOException {
+        Path keys = Files.createDirectories(folder.resolve("1/a/keys"));
+        Path draft = Files.writeString(keys.resolve(".gavel-1-2-3.tmp"), "an identity");
+        FOUNDERS.forEach(name -> admin.init(1, name, 1, ""));
+        assertThat(draft).doesNotExist();
+
+        Files.writeString(draft, "a ceremony's secrets");
+        admin.holdCeremony(1, FOUNDERS, "--name grid --exchange " + EXCHANGE.verifyingKey());
+        assertThat(draft).doesNotExist();
+    }
+
+    @Test
+    void genesisDoesNotPassALostDiskOffAsNewWhileItsPeersAreSilent() throws Exception {
+        FOUNDERS.forEach(name -> admin.init(1, name, 2, ""));
+        Cluster cluster = admin.holdCeremony(1, FOUNDERS, "--name grid --exchange " + EXCHANGE.verifyingKey());
+        admin.ok("validator genesis @1/a/validator-1.json");
+        try (DiskStore store = new DiskStore(
+                new DataFolder(folder.resolve("1/a/data/shard-1")).open(cluster, new Peer(1, 1)),
+                Runnable::run,
+                _ -> {},
+                _ -> {})) {
+            assertThat(new Table<>("filled", Boolean.class).get(store))
+                    .as("the mark of a disk that has lost nothing")
+                    .isEmpty();
+        }
     }
 
     @Test

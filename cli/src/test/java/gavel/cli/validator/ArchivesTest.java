@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Gavel;
 import gavel.core.Table;
+import gavel.node.Maintenance;
+import gavel.node.NodeConfig;
 import gavel.node.store.Database;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
@@ -14,10 +16,13 @@ import gavel.rehearsal.cluster.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +69,37 @@ class ArchivesTest {
         admin.refused(ARCHIVE + CONFIGS[0], 1, "does not hold all of tuesday yet");
         assertThat(file).hasBinaryContent(whole);
         admin.refused(UNARCHIVE + file, 1, "cannot take tuesday back yet");
+    }
+
+    @Test
+    void aCancelledAuctionsFileKeepsTheBidsThatANewDiskLacksAndBringsThemBack() throws Exception {
+        admin.start(CONFIGS[0], CONFIGS[1]);
+        admin.ok("exchange cancel open --reason storm" + ReleasesTest.EXCHANGE);
+        // A start catches up with the log, and stores it.
+        admin.restartAt(Instant.now(), CONFIGS[0], CONFIGS[1]);
+        admin.stop(CONFIGS[0], CONFIGS[1]);
+        admin.ok(ARCHIVE + CONFIGS[0]);
+        Path file = Folders.walk(folder.resolve("shelf")).stream()
+                .filter(path -> path.getFileName().toString().startsWith("open-"))
+                .findFirst()
+                .orElseThrow();
+        List<String> keys = keysIn(file);
+        assertThat(keys).anyMatch(name -> name.startsWith(HexFormat.of().formatHex(key("batch"))));
+
+        lose("archived");
+        admin.ok(UNARCHIVE + file);
+        try (Database database = new Database(store)) {
+            assertThat(keys)
+                    .allMatch(
+                            name -> database.get(HexFormat.of().parseHex(name)).isPresent());
+        }
+
+        lose("batch");
+        try (Maintenance stopped = new Maintenance(NodeConfig.read(folder.resolve(CONFIGS[0])))) {
+            assertThat(stopped.archive(stopped.archivable().getLast(), folder.resolve("shelf")))
+                    .isEqualTo(file);
+        }
+        assertThat(keysIn(file)).isEqualTo(keys);
     }
 
     @Test
@@ -131,6 +167,15 @@ class ArchivesTest {
                             .map(name -> new Database.Delete(key(name)))
                             .toList(),
                     true);
+        }
+    }
+
+    private static List<String> keysIn(Path archive) throws IOException {
+        try (ZipFile zip = new ZipFile(archive.toFile())) {
+            return zip.stream()
+                    .map(ZipEntry::getName)
+                    .filter(name -> !name.equals("manifest.json"))
+                    .toList();
         }
     }
 

@@ -36,6 +36,9 @@ public final class Recovery {
     /** Present unless this disk was empty and has yet to get back what it held. */
     private static final Table<Boolean> FILLED = new Table<>("filled", Boolean.class);
 
+    /** Present if the administrator has said that this disk is new, which a lost disk may be said to be too. */
+    private static final Table<Boolean> SAID_NEW = new Table<>("said-new", Boolean.class);
+
     private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
     private final Self self;
@@ -68,6 +71,14 @@ public final class Recovery {
     /** Marks a new data folder as one that has lost nothing. */
     public static void genesis(Store store) {
         FILLED.put(store, true);
+    }
+
+    /**
+     * Marks an empty data folder that may be new or lost. It counts as lost unless every other process of the shard
+     * says that none has ever started, so one disk that has run is enough to keep the shard from beginning again.
+     */
+    public static void genesisIfAllAgree(Store store) {
+        SAID_NEW.put(store, true);
     }
 
     /** Whether the store knows of a start of this validator that may have voted, on this disk or an earlier one. */
@@ -156,6 +167,9 @@ public final class Recovery {
         replies.put(sender, tell);
         Optional<Boot> registering = question.boot();
         if (registering.isEmpty()) {
+            if (refilling && hasNobodyBegun() && SAID_NEW.get(self.store()).isPresent()) {
+                refilled();
+            }
             if (isEnough()) {
                 register();
             }
@@ -175,6 +189,10 @@ public final class Recovery {
         int latest = self.boots().of(sender);
         return latest > 0
                 && tell.boots().stream().noneMatch(boot -> boot.validator() == sender && boot.number() >= latest);
+    }
+
+    private boolean hasNobodyBegun() {
+        return replies.size() == self.cluster().size() - 1 && boots.all().isEmpty();
     }
 
     private boolean isEnough() {

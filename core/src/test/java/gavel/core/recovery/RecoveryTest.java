@@ -128,6 +128,34 @@ class RecoveryTest {
     }
 
     @Test
+    void aDiskThatIsSaidToBeNewCountsAsLostUntilEveryPeerKnowsOfNoStart() {
+        Recovery.genesisIfAllAgree(host);
+        recovery.start();
+        Ask ask = question();
+        tell(ask, 2, 20, true);
+        assertThat(recovery.refilling()).isTrue();
+        tell(ask, 21, 21, true);
+        assertThat(recovery.refilling()).isFalse();
+    }
+
+    @Test
+    void onePeerThatHasRunShowsThatADiskIsNotNew() {
+        Recovery.genesisIfAllAgree(host);
+        recovery.start();
+        Ask ask = question();
+        tell(ask, 21, 21, false, boot(21, 1));
+        tell(ask, 2, 20, true);
+        assertThat(recovery.refilling()).isTrue();
+    }
+
+    @Test
+    void aShardThatHasLostEveryDiskDoesNotBeginAgainByItself() {
+        recovery.start();
+        tell(question(), 2, 21, true);
+        assertThat(recovery.refilling()).isTrue();
+    }
+
+    @Test
     void aFirstStartIsNotALostDisk() {
         assertThat(recovery.refilling()).isTrue();
         Recovery.genesis(host);

@@ -1,5 +1,6 @@
 package gavel.node.keys;
 
+import gavel.protocol.file.Drafts;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Json;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public record KeyBackup(byte[] salt, byte[] sealed) {
     /** Adds to the folder whatever it lacks. A folder that holds another identity is refused. */
     public KeyFolder restore(Path folder, char[] passphrase) {
         Content content = Json.decode(Content.class, crypt(Cipher.DECRYPT_MODE, passphrase, salt, sealed));
+        Drafts.removeAbandoned(folder);
         KeyFolder keys =
                 KeyFolder.exists(folder) ? KeyFolder.open(folder) : KeyFolder.create(folder, content.identity());
         if (!keys.identity()

@@ -12,8 +12,10 @@ import gavel.node.net.Site;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Drafts;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Tag;
@@ -116,6 +118,7 @@ public final class KeyCeremony {
         KeyCeremony ceremony = new KeyCeremony(config, roster, attempt, progress);
         try (Network<Note> network = ceremony.network) {
             network.listen();
+            Drafts.removeAbandoned(config.keys());
             Optional<KeyFolder.Share> earlier = ceremony.keys.shares().stream()
                     .filter(share -> share.transcript().roster().context().equals(ceremony.context))
                     .findFirst();
@@ -125,10 +128,14 @@ public final class KeyCeremony {
             Files.deleteIfExists(ceremony.snapshotFile);
             Cluster cluster = new Cluster(roster, share.transcript().key());
             // One that is there may have addresses that were edited since the roster was made.
-            if (!Files.exists(config.cluster())) {
+            if (!Presence.exists(config.cluster())) {
                 ClusterFile.write(config.cluster(), cluster);
             }
-            Node.genesis(config);
+            if (earlier.isPresent()) {
+                Node.genesisIfAllAgree(config);
+            } else {
+                Node.genesis(config);
+            }
             ceremony.linger(new Finished(share.transcript()));
             return cluster;
         }
@@ -136,7 +143,7 @@ public final class KeyCeremony {
 
     /** @param earlier the cluster that this very ceremony has made, if this validator has finished it before */
     private void requireOwnFolder(Path clusterFile, Optional<Cluster> earlier) {
-        if (Files.exists(clusterFile)) {
+        if (Presence.exists(clusterFile)) {
             if (!earlier.map(Cluster::id)
                     .equals(Optional.of(ClusterFile.read(clusterFile).id()))) {
                 throw new IllegalArgumentException(clusterFile
@@ -199,7 +206,7 @@ public final class KeyCeremony {
     }
 
     private Ceremony startOrResume() {
-        if (Files.exists(snapshotFile)) {
+        if (Presence.exists(snapshotFile)) {
             return Ceremony.resume(SNAPSHOT.read(snapshotFile).snapshot(), keys.signingKey());
         }
         var identities = roster.members().stream().map(Roster.Member::identity).toList();

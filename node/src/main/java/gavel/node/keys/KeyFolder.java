@@ -10,6 +10,7 @@ import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.KeyFile;
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -61,7 +62,7 @@ public final class KeyFolder {
     }
 
     public static boolean exists(Path path) {
-        return Files.exists(path.resolve(IDENTITY_FILE));
+        return Presence.exists(path.resolve(IDENTITY_FILE));
     }
 
     public static KeyFolder open(Path path) {
@@ -105,7 +106,7 @@ public final class KeyFolder {
 
     public KeyShare share(Cluster cluster) {
         Path file = shareFile(cluster);
-        if (!Files.exists(file)) {
+        if (!Presence.exists(file)) {
             throw new IllegalArgumentException(
                     file + " does not exist: join the ceremony, or restore the keys from a backup");
         }
@@ -132,7 +133,7 @@ public final class KeyFolder {
 
     void add(Share share) {
         Path file = shareFile(share.cluster().cluster());
-        if (!Files.exists(file)) {
+        if (!Presence.exists(file)) {
             SHARE.write(file, share);
         }
     }
@@ -142,7 +143,7 @@ public final class KeyFolder {
      * second genesis would pass a lost disk off as one that has promised nothing.
      */
     public boolean hadGenesis(Cluster cluster, int shard) {
-        return Files.exists(genesisMark(cluster, shard));
+        return Presence.exists(genesisMark(cluster, shard));
     }
 
     public void markGenesis(Cluster cluster, int shard) {

@@ -5,6 +5,7 @@ import gavel.core.refill.Refill;
 import gavel.node.store.Database.Change;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -67,11 +69,8 @@ public final class Archive {
     public Manifest moveOut(Digest auction, String name, Path file) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".part");
         // A file that is there already is what a crash before the deletion left, or an earlier move.
-        if (Files.exists(file)) {
-            Manifest earlier = read(file, (_, _) -> {});
-            if (!earlier.owner().equals(owner) || !earlier.auction().equals(auction)) {
-                throw new FileAlreadyExistsException(file.toString());
-            }
+        if (Presence.exists(file)) {
+            requireOwn(file, auction);
         }
         DurableFiles.writeSecret(draft, new byte[0]);
         try {
@@ -101,21 +100,44 @@ public final class Archive {
 
     /** Puts back an archived auction from a file that has passed its {@link #check}. The file stays. */
     public void moveIn(Path file, Digest auction) throws IOException {
-        List<Change> changes = new ArrayList<>(List.of(new Database.Put(RETURNING_KEY, auction.bytes())));
+        database.write(List.of(new Database.Put(RETURNING_KEY, auction.bytes())), false);
+        copyIn(file, _ -> true);
+        database.write(
+                List.of(
+                        new Database.Delete(Refill.ARCHIVED.key(auction)),
+                        // It may have been archived before it was whole.
+                        new Database.Delete(Refill.CHECKED.key()),
+                        new Database.Delete(RETURNING_KEY)),
+                true);
+    }
+
+    /** Gives the store what only the file has of a cancelled auction. Any part of one is sound by itself. */
+    public void addLacking(Path file, Digest auction) throws IOException {
+        requireOwn(file, auction);
+        copyIn(file, key -> database.get(key).isEmpty());
+    }
+
+    private void requireOwn(Path file, Digest auction) throws IOException {
+        Manifest found = read(file, (_, _) -> {});
+        if (!found.owner().equals(owner) || !found.auction().equals(auction)) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
+    }
+
+    private void copyIn(Path file, Predicate<byte[]> wanted) throws IOException {
+        List<Change> changes = new ArrayList<>();
         long[] bytes = {0};
         read(file, (key, value) -> {
-            changes.add(new Database.Put(key, value));
-            bytes[0] += key.length + value.length;
+            if (wanted.test(key)) {
+                changes.add(new Database.Put(key, value));
+                bytes[0] += key.length + value.length;
+            }
             if (bytes[0] >= WRITE_BYTES) {
                 database.write(changes, false);
                 changes.clear();
                 bytes[0] = 0;
             }
         });
-        changes.add(new Database.Delete(Refill.ARCHIVED.key(auction)));
-        // It may have been archived before it was whole.
-        changes.add(new Database.Delete(Refill.CHECKED.key()));
-        changes.add(new Database.Delete(RETURNING_KEY));
         database.write(changes, true);
     }
 

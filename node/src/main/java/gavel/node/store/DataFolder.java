@@ -6,6 +6,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Json;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,9 +66,9 @@ public record DataFolder(Path path) {
     /** The same, but a damaged one is refused too. */
     public Database openUndamaged(Cluster cluster, Peer peer) {
         Path folder = store(cluster);
-        if (Files.exists(folder.resolve(Database.DAMAGE_MARK))) {
+        if (Presence.exists(folder.resolve(Database.DAMAGE_MARK))) {
             throw damaged(folder, "a read found damage in it");
-        } else if (hasContent(folder) && !Files.exists(folder.resolve("CURRENT"))) {
+        } else if (hasContent(folder) && !Presence.exists(folder.resolve("CURRENT"))) {
             throw damaged(folder, "its CURRENT file is gone");
         }
         return open(folder, Owner.of(cluster, peer));
@@ -117,7 +118,7 @@ public record DataFolder(Path path) {
     }
 
     private static boolean hasContent(Path folder) {
-        if (!Files.isDirectory(folder)) {
+        if (!Presence.isFolder(folder)) {
             return false;
         }
         try (Stream<Path> files = Files.list(folder)) {

@@ -1,6 +1,7 @@
 package gavel.node.store;
 
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -138,7 +139,7 @@ public final class Database implements AutoCloseable {
             rocks.disableFileDeletions();
             try {
                 for (String file : rocks.getLiveFiles(false).files) {
-                    if (file.endsWith(".blob") && !Files.exists(Path.of(folder + file))) {
+                    if (file.endsWith(".blob") && !Presence.exists(Path.of(folder + file))) {
                         throw new RocksDBException(file + " is gone", new Status(Status.Code.Corruption, null, null));
                     }
                 }
@@ -304,14 +305,19 @@ public final class Database implements AutoCloseable {
     }
 
     private StoreException failure(String verb, Exception cause) {
-        boolean damage = cause instanceof RocksDBException e
-                && e.getStatus() != null
-                && (e.getStatus().getCode() == Status.Code.Corruption
-                        || String.valueOf(e.getMessage()).contains("No such file or directory"));
+        boolean damage = cause instanceof RocksDBException e && isDamage(e);
         String why = HELD.matcher(String.valueOf(cause.getMessage())).find()
                 ? "another process has it open"
                 : cause instanceof RocksDBException ? cause.getMessage() : cause.toString();
         return new StoreException("cannot " + verb + " the store in " + folder + ": " + why, damage, cause);
+    }
+
+    /** RocksDB also calls it corruption when a look at one of its files fails, and then quotes that error. */
+    private static boolean isDamage(RocksDBException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return failure.getStatus() != null
+                && (message.contains("No such file or directory")
+                        || (failure.getStatus().getCode() == Status.Code.Corruption && !message.contains("IO error")));
     }
 
     /** The first key after all that start with {@code prefix}. No key starts with the byte 0xff. */

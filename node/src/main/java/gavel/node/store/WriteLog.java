@@ -5,13 +5,13 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -66,7 +66,7 @@ final class WriteLog implements Closeable {
     /** @param lapBytes a record that ends past this is the last of its lap, so a record of any size fits */
     WriteLog(Path folder, long lapBytes) throws IOException {
         this.lapBytes = lapBytes;
-        this.wasMissing = !Files.exists(folder.resolve(FILE));
+        this.wasMissing = !Presence.exists(folder.resolve(FILE));
         try (FileChannel file = FileChannel.open(folder.resolve(SYNCED_FILE), CREATE, READ, WRITE)) {
             if (file.size() < Long.BYTES) {
                 // On a full disk this fails with its cause, where the first write to the mapping would not.

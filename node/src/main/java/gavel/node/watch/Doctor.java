@@ -12,6 +12,7 @@ import gavel.node.watch.Finding.Level;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -107,7 +108,7 @@ public final class Doctor {
     }
 
     private void checkDisk() throws IOException {
-        if (!Files.isDirectory(config.data())) {
+        if (!Presence.isFolder(config.data())) {
             find("disk", Level.WARN, "%s does not exist; the process will refill it from its peers", config.data());
             return;
         }
@@ -162,7 +163,11 @@ public final class Doctor {
         if (!(own instanceof Probe.Answered(var _, Health health, var _))) {
             find("process", Level.FAIL, "it does not answer: %s", describe(own));
         } else if (!health.active()) {
-            find("process", Level.FAIL, "it is recovering, which needs %d others to be up", cluster.quorum() - 1);
+            find(
+                    "process",
+                    Level.FAIL,
+                    "it is recovering, which needs %d others to be up, or all at a further shard's first start",
+                    cluster.quorum() - 1);
         } else if (health.sealedEarly().isPresent()) {
             find(
                     "process",

@@ -114,6 +114,24 @@ class StoreTest {
         }
     }
 
+    /** A link to itself fails every look at it, even for root. */
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", ".sst", ".blob"})
+    void aFileThatCannotBeLookedAtIsNotTakenForGone(String ending) throws Exception {
+        fill();
+        open().close();
+        Path file = file(ending);
+        Path kept = Files.move(file, folder.resolve("kept"));
+        Files.createSymbolicLink(file, file);
+        assertThatThrownBy(() -> open().close()).hasMessageContaining("symbolic links");
+
+        Files.delete(file);
+        Files.move(kept, file);
+        try (DiskStore store = open()) {
+            assertThat(lastBytes(store, 1)).hasSize(10);
+        }
+    }
+
     @Test
     void aFileThatACompactionDeletesMeanwhileIsNotLost() {
         try (Database database = data.open(cluster, SELF)) {
