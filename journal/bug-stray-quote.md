@@ -1,0 +1,14 @@
+# A quote that was never closed swallowed the rows after it
+
+**Found by** an independent model tester of files.
+
+**How it showed.** With `"peak` in one row and `"night"` two rows on, `bid send` sent one bid of three and `exchange credit` made one credit of three, with exit code 0.
+
+**Cause.** The parser allows text after a closing quote, for notes such as `"Peak" hours`. So the next quote in the file closed the cell.
+
+**Fix.** A row with a cell of several lines is parsed again strictly. That misses two ditto marks, or a quote and an inch mark, which make valid CSV. So such a row is also refused
+if, without its quotes, two of its lines would each be a valid row.
+
+**A wrong first try** refused the row if any *later* line was a valid row. That refused a sound note of two lines whose second had a comma.
+
+**Test.** `TypedTextTest.aQuoteThatTakesInOtherRowsIsRefused`.
