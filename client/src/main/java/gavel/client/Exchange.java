@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Gives the exchange's orders. Each is safe to give again. Thread-safe. */
@@ -100,9 +101,28 @@ public final class Exchange {
                 Replies.Payouts::next);
     }
 
-    /** Signs the instruction, and sends it until its outcome is certain or the future is cancelled. */
+    /**
+     * Signs the instruction once a quorum is up, and sends it until its outcome is certain or the future is cancelled. From
+     * that outcome on, no order on the same {@link Instruction#topic} that was signed earlier takes effect.
+     */
     public CompletableFuture<Outcome> order(Instruction instruction) {
-        return send(sign(instruction));
+        return Futures.then(height(), height -> send(sign(new Order.After(height, instruction))));
+    }
+
+    /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
+    private CompletableFuture<Long> height() {
+        Function<List<Long>, Figures<Long>> figures = heights -> Figures.of(heights.stream(), cluster.overlap());
+        Inquiry<Long> asked = new Inquiry<>(
+                client,
+                0,
+                Call.get(Urls.HEIGHT),
+                reply -> Reader.verified(reply.as(Replies.Height.class), !reply.withoutQuorum())
+                        .height());
+        return Futures.map(
+                asked.patiently()
+                        .until(heights -> figures.apply(heights).isBetweenHonestViews())
+                        .agreed(_ -> true),
+                heights -> figures.apply(heights).reached());
     }
 
     private CompletableFuture<Outcome> list(Instruction.ListAuction terms) {
@@ -127,8 +147,8 @@ public final class Exchange {
         return new Inquiry<>(client, 0, call, reply -> reply.as(type)).agreed();
     }
 
-    private Order sign(Instruction instruction) {
-        return Order.sign(cluster, key, Times.nowNs(), instruction);
+    private Order sign(Order.Content content) {
+        return Order.sign(cluster, key, Times.nowNs(), content);
     }
 
     private CompletableFuture<Outcome> send(Order order) {

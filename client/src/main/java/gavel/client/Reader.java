@@ -310,7 +310,7 @@ public final class Reader {
                         .makingDo()
                         .agreed(info -> withHeld(info, Money.ZERO)),
                 views -> withHeld(
-                        views.getFirst(), held(views, AccountInfo::balance).held()));
+                        views.getFirst(), held(views, AccountInfo::balance).reached()));
     }
 
     /**
@@ -346,7 +346,7 @@ public final class Reader {
 
     private CompletableFuture<Replies.Balances> balances(int shard, Call call) {
         CompletableFuture<List<Replies.Balances>> agreed = ask(shard, call, Replies.Balances.class)
-                .until(pages -> held(pages).allMatch(HeldViews::isBetweenHonestViews))
+                .until(pages -> held(pages).allMatch(Figures::isBetweenHonestViews))
                 .agreed(page -> new Replies.Balances(
                         page.balances().stream()
                                 .map(balance -> balance.withHeld(Money.ZERO))
@@ -354,24 +354,24 @@ public final class Reader {
                         page.next()));
         return Futures.map(agreed, pages -> {
             Replies.Balances first = pages.getFirst();
-            List<HeldViews> held = held(pages).toList();
+            List<Figures<Money>> held = held(pages).toList();
             return new Replies.Balances(
                     IntStream.range(0, held.size())
                             .mapToObj(i ->
-                                    first.balances().get(i).withHeld(held.get(i).held()))
+                                    first.balances().get(i).withHeld(held.get(i).reached()))
                             .toList(),
                     first.next());
         });
     }
 
     /** For each account on a page of which these are several validators' copies. */
-    private Stream<HeldViews> held(List<Replies.Balances> pages) {
+    private Stream<Figures<Money>> held(List<Replies.Balances> pages) {
         return IntStream.range(0, pages.getFirst().balances().size())
                 .mapToObj(i -> held(pages, page -> page.balances().get(i)));
     }
 
-    private <T> HeldViews held(List<T> views, Function<T, Balance> balance) {
-        return HeldViews.of(views.stream().map(balance).toList(), cluster.overlap());
+    private <T> Figures<Money> held(List<T> views, Function<T, Balance> balance) {
+        return Figures.of(views.stream().map(balance).map(Balance::held), cluster.overlap());
     }
 
     private static AccountInfo withHeld(AccountInfo info, Money held) {

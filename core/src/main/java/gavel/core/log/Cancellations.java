@@ -6,7 +6,7 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
-import gavel.protocol.ledger.Stage;
+import gavel.protocol.ledger.Outcome;
 import gavel.protocol.log.Body;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
@@ -54,7 +54,7 @@ final class Cancellations {
     /** Holds a verified command if it is the first to cancel an open auction. */
     void offer(Command command) {
         target(command)
-                .filter(id -> !held.containsKey(id) && canCancel(id, command))
+                .filter(id -> !held.containsKey(id) && canCancel((Order) command))
                 .ifPresent(id -> {
                     held.put(id, (Order) command);
                     STORED.put(store, (Order) command, id);
@@ -82,17 +82,14 @@ final class Cancellations {
     /** Forgets those that are logged, or that a close entry has overtaken. */
     void dropSpent() {
         for (Digest auction : List.copyOf(held.keySet())) {
-            if (!canCancel(auction, Objects.requireNonNull(held.get(auction)))) {
+            if (!canCancel(Objects.requireNonNull(held.get(auction)))) {
                 held.remove(auction);
                 STORED.delete(store, auction);
             }
         }
     }
 
-    private boolean canCancel(Digest auction, Command order) {
-        return ledger.wants(order)
-                && ledger.auction(auction)
-                        .filter(it -> it.stage() == Stage.OPEN)
-                        .isPresent();
+    private boolean canCancel(Order order) {
+        return ledger.wants(order) && ledger.judge(order) instanceof Outcome.Cancelled;
     }
 }

@@ -283,7 +283,7 @@ final class Pool {
             case Command.Close close -> OptionalInt.of(close.shard());
             case Command.HoldShard hold -> OptionalInt.of(hold.shard());
             case Command.Settle _ -> OptionalInt.of(0);
-            case Order _, Command.Publish _ -> OptionalInt.empty();
+            case Order _, Command.OrderV1 _, Command.Publish _ -> OptionalInt.empty();
         };
     }
 

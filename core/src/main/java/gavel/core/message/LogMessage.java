@@ -161,6 +161,7 @@ public sealed interface LogMessage extends Message {
 
     private static boolean large(Command command) {
         return command instanceof Order
+                || command instanceof Command.OrderV1
                 || (command instanceof Command.CloseShard close
                         && close.proof().cut().points().size() > Cut.MAX_LANES / 4)
                 || command instanceof Command.Settle;

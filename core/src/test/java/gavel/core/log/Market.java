@@ -86,8 +86,8 @@ final class Market {
                 new TestCluster(new Cluster(roster, cluster.key()), keys.identities(), keys.shares(), keys.exchange()));
     }
 
-    Order order(Instruction instruction) {
-        return Order.sign(cluster, keys.exchange(), ++issuedNs, instruction);
+    Order order(Order.Content content) {
+        return Order.sign(cluster, keys.exchange(), ++issuedNs, content);
     }
 
     Instruction.ListAuction list(String name) {

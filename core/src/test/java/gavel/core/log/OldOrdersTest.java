@@ -7,6 +7,7 @@ import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -31,7 +32,7 @@ class OldOrdersTest {
                         Market.credit("in", "alice", 100),
                         market.list("day"),
                         new Instruction.PayOutV1("out", NINETY))
-                .forEach(instruction -> ledger.apply(List.of(market.order(instruction))));
+                .forEach(instruction -> ledger.apply(List.of(new Command.OrderV1(market.order(instruction)))));
         ledger.apply(List.of(market.close("day", 0)));
         ledger.apply(List.of(market.settle("day", "alice", 60)));
     }
@@ -40,7 +41,7 @@ class OldOrdersTest {
     void aPayoutAndAHandoverReplayToTheSameCheckpoint() {
         Instruction.RosterV1 next = unnamed(2);
         Market heir = market.with(new Roster(next.name(), 2, next.threshold(), 1, next.exchange(), next.members()));
-        ledger.apply(List.of(market.order(new Instruction.HandOverV1(next, heir.cluster.key()))));
+        ledger.apply(List.of(new Command.OrderV1(market.order(new Instruction.HandOverV1(next, heir.cluster.key())))));
         List<byte[]> pages = ledger.snapshot().pages();
         Checkpoint last = Checkpoint.of(ledger.snapshot(), Digest.ZERO, pages);
         assertThat(last.statement()).hasToString("a9dd061cc1a783b82ae7516eaf3e4e35ba07b52ef3979bf8c2e97c487b1a6e45");

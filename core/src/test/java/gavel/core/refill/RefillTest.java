@@ -48,7 +48,8 @@ class RefillTest {
                         new OrderMemory.Image(0, List.of(), List.of()),
                         Optional.empty(),
                         Optional.empty(),
-                        List.of()));
+                        List.of(),
+                        Optional.empty()));
         self.activate();
         refill = new Refill(self, KEYS.shares().getLast(), log, new ResultCopier(self, new Results(self)), _ -> false);
     }

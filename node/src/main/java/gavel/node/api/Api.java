@@ -77,6 +77,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.account(":account"), accounts::account),
                 get(Urls.ACCOUNTS, accounts::accounts),
                 post(Urls.ORDERS, accounts::order),
+                get(Urls.HEIGHT, exchange::height),
                 post(Urls.CANCELLATIONS, exchange::cancellation),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),

@@ -4,7 +4,6 @@ import gavel.core.Self;
 import gavel.protocol.Listing;
 import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.ledger.Auction;
@@ -53,9 +52,7 @@ final class AuctionRoutes {
         int from = request.position("from");
         CurrentLedger.read(backend, request, () -> {
             refresh();
-            int end = Math.min(all.size(), from + Limits.AUCTIONS_PER_PAGE);
-            request.reply(new Replies.Auctions(
-                    all.subList(Math.min(from, end), end), Optional.of(end).filter(next -> next < all.size())));
+            request.reply(Replies.Auctions.page(all, from));
         });
     }
 

@@ -1,14 +1,11 @@
 package gavel.node.api;
 
-import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
-import gavel.protocol.ledger.Payout;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import java.util.List;
 import java.util.Optional;
 
 /** What tells the exchange where its cancellations, listings and payouts stand. */
@@ -42,6 +39,13 @@ final class ExchangeRoutes {
         });
     }
 
+    void height(Request request) {
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.Height(backend.ledger().height())));
+    }
+
     void terms(Request request) {
         Digest id = request.auction();
         accounts.asExchange(request, "compare reserves", () -> {
@@ -53,21 +57,12 @@ final class ExchangeRoutes {
         });
     }
 
-    /** A page is whole payouts, and ends once it has as many rows as a page of accounts. */
     void payouts(Request request) {
         int from = request.position("from");
         Optional<String> reference = request.text("reference");
-        accounts.asExchange(request, "list the payouts", () -> {
-            List<Payout> all = backend.ledger().payouts().stream()
-                    .filter(payout -> reference.map(payout.reference()::equals).orElse(true))
-                    .toList();
-            int start = Math.min(from, all.size());
-            int end = start;
-            for (int rows = 0; end < all.size() && rows < Limits.ACCOUNTS_PER_PAGE; end++) {
-                rows += all.get(end).rows().size();
-            }
-            request.reply(new Replies.Payouts(
-                    all.subList(start, end), Optional.of(end).filter(next -> next < all.size())));
-        });
+        accounts.asExchange(
+                request,
+                "list the payouts",
+                () -> request.reply(Replies.Payouts.page(backend.ledger(), from, reference)));
     }
 }

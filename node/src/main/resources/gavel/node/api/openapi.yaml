@@ -66,7 +66,7 @@ paths:
         - $ref: "#/components/parameters/from"
       responses:
         "200":
-          description: Up to 100. If there is a `next`, pass it as `from`.
+          description: Up to 100, with every unsettled one on the last page. If there is a `next`, pass it as `from`.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Auctions"}}
             application/vnd.gavel.wire: {}
@@ -473,6 +473,17 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Blocks"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/height:
+    get:
+      operationId: logHeight
+      summary: How many blocks the log has, which an order names to say when it was signed
+      responses:
+        "200":
+          description: Unless it has `gavel-without-quorum`, it counts every block that was committed before the request.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Height"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/successor:
     get:
       operationId: successor
@@ -775,6 +786,7 @@ components:
     Command:
       oneOf:
         - {$ref: "#/components/schemas/Order"}
+        - {$ref: "#/components/schemas/Command.OrderV1"}
         - {$ref: "#/components/schemas/Command.CloseShard"}
         - {$ref: "#/components/schemas/Command.CloseShardV1"}
         - {$ref: "#/components/schemas/Command.PublishProvedBlind"}
@@ -785,6 +797,7 @@ components:
         propertyName: type
         mapping:
           order: "#/components/schemas/Order"
+          order_v1: "#/components/schemas/Command.OrderV1"
           close_shard: "#/components/schemas/Command.CloseShard"
           close_shard_v1: "#/components/schemas/Command.CloseShardV1"
           publish_proved_blind: "#/components/schemas/Command.PublishProvedBlind"
@@ -811,6 +824,12 @@ components:
         auction: {$ref: "#/components/schemas/Digest"}
         shard: {type: integer}
         certificate: {$ref: "#/components/schemas/Certificate"}
+    Command.OrderV1:
+      type: object
+      required: [type, order]
+      properties:
+        type: {type: string, enum: [order_v1]}
+        order: {$ref: "#/components/schemas/Order"}
     Command.PublishBlind:
       type: object
       required: [type, blind]
@@ -1096,12 +1115,50 @@ components:
         blinds: {type: array, items: {$ref: "#/components/schemas/Scalar"}}
     Order:
       type: object
-      required: [type, issuedNs, instruction, signature]
+      required: [type, issuedNs, content, signature]
       properties:
         type: {type: string, enum: [order]}
         issuedNs: {type: string, pattern: '^-?[0-9]+$'}
-        instruction: {$ref: "#/components/schemas/Instruction"}
+        content: {$ref: "#/components/schemas/Order.Content"}
         signature: {$ref: "#/components/schemas/Signature"}
+    Order.After:
+      type: object
+      required: [type, height, instruction]
+      properties:
+        type: {type: string, enum: [after]}
+        height: {type: integer, format: int64}
+        instruction: {$ref: "#/components/schemas/Instruction"}
+    Order.Content:
+      oneOf:
+        - {$ref: "#/components/schemas/Instruction.Enrol"}
+        - {$ref: "#/components/schemas/Instruction.Credit"}
+        - {$ref: "#/components/schemas/Instruction.ListAuction"}
+        - {$ref: "#/components/schemas/Instruction.Suspend"}
+        - {$ref: "#/components/schemas/Instruction.ChangeKey"}
+        - {$ref: "#/components/schemas/Instruction.PayOut"}
+        - {$ref: "#/components/schemas/Instruction.PayOutV1"}
+        - {$ref: "#/components/schemas/Instruction.Cancel"}
+        - {$ref: "#/components/schemas/Instruction.HandOver"}
+        - {$ref: "#/components/schemas/Instruction.Inherit"}
+        - {$ref: "#/components/schemas/Instruction.HandOverV1"}
+        - {$ref: "#/components/schemas/Instruction.InheritV1"}
+        - {$ref: "#/components/schemas/Order.After"}
+      discriminator:
+        propertyName: type
+        mapping:
+          enrol: "#/components/schemas/Instruction.Enrol"
+          credit: "#/components/schemas/Instruction.Credit"
+          list_auction: "#/components/schemas/Instruction.ListAuction"
+          suspend: "#/components/schemas/Instruction.Suspend"
+          change_key: "#/components/schemas/Instruction.ChangeKey"
+          pay_out: "#/components/schemas/Instruction.PayOut"
+          pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
+          cancel: "#/components/schemas/Instruction.Cancel"
+          hand_over: "#/components/schemas/Instruction.HandOver"
+          inherit: "#/components/schemas/Instruction.Inherit"
+          hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
+          inherit_v1: "#/components/schemas/Instruction.InheritV1"
+          after: "#/components/schemas/Order.After"
     OrderReply:
       type: object
       required: [outcome]
@@ -1307,6 +1364,11 @@ components:
       required: [fates]
       properties:
         fates: {type: array, items: {$ref: "#/components/schemas/SlotFate"}}
+    Replies.Height:
+      type: object
+      required: [height]
+      properties:
+        height: {type: integer, format: int64}
     Replies.Holding:
       type: object
       required: [holds]

@@ -284,12 +284,20 @@ class AuditTest {
     void aQuorumThatSwapsTheReservesIsCaught() {
         days.logFalsely(
                 export,
-                command -> command instanceof Order(long issuedNs, Instruction.ListAuction terms, var signature)
+                command -> command
+                                        instanceof
+                                        Order(
+                                                long issuedNs,
+                                                Order.After(long height, Instruction.ListAuction terms),
+                                                var signature)
                                 && terms.listing().name().equals("busy")
                         ? new Order(
                                 issuedNs,
-                                new Instruction.ListAuction(
-                                        terms.listing(), terms.reserves().reversed()),
+                                new Order.After(
+                                        height,
+                                        new Instruction.ListAuction(
+                                                terms.listing(),
+                                                terms.reserves().reversed())),
                                 signature)
                         : command);
         assertThat(audit().findings()).extracting(Finding::kind).containsExactly(Kind.LOG);

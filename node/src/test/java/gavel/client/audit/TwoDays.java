@@ -150,7 +150,8 @@ final class TwoDays {
                 real.orders(),
                 real.predecessor(),
                 real.successor(),
-                real.payouts());
+                real.payouts(),
+                real.upgrade());
         Checkpoint checkpoint = Checkpoint.of(
                 snapshot, quiet.read(Export.BALANCES).getFirst().checkpoint().block(), snapshot.pages());
         List<Block> blocks = export.read(Export.LOG).getFirst().blocks().stream()

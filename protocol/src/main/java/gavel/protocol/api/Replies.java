@@ -3,12 +3,14 @@ package gavel.protocol.api;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.log.Block;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,7 +18,21 @@ import java.util.Optional;
 public final class Replies {
     private Replies() {}
 
-    public record Auctions(List<AuctionInfo> auctions, Optional<Integer> next) {}
+    public record Auctions(List<AuctionInfo> auctions, Optional<Integer> next) {
+        /**
+         * Only an ended auction keeps its place, so the unsettled ones are all on the last page.
+         *
+         * @param all the ended ones in the order in which they ended, and then the others
+         */
+        public static Auctions page(List<AuctionInfo> all, int from) {
+            int end = Math.min(all.size(), from + Limits.AUCTIONS_PER_PAGE);
+            while (end < all.size() && !all.get(end - 1).hasEnded()) {
+                end--;
+            }
+            return new Auctions(
+                    all.subList(Math.min(from, end), end), Optional.of(end).filter(next -> next < all.size()));
+        }
+    }
 
     public record Balances(List<Balance> balances, Optional<Integer> next) {}
 
@@ -56,13 +72,34 @@ public final class Replies {
      */
     public record Successor(Optional<Digest> cluster, Optional<CertifiedCheckpoint> proof) {}
 
+    /** How many blocks the log has, counting every one that was committed before the request. */
+    public record Height(long height) {}
+
     /** Whether the validator has a cancellation on its disk, and has given no vote that could close that auction. */
     public record Holding(boolean holds) {}
 
     /** The digest of an unsettled auction's listing with its sealed reserves. */
     public record Terms(Digest digest) {}
 
-    public record Payouts(List<Payout> payouts, Optional<Integer> next) {}
+    public record Payouts(List<Payout> payouts, Optional<Integer> next) {
+        /** Whole payouts from the one with this number on, until they have as many rows as a page of accounts. */
+        public static Payouts page(Ledger ledger, int from, Optional<String> reference) {
+            List<Payout> all = ledger.payouts();
+            List<Payout> page = new ArrayList<>();
+            int rows = 0;
+            for (int at = Math.max(0, from - ledger.firstPayout()); at < all.size(); at++) {
+                Payout payout = all.get(at);
+                if (reference.map(payout.reference()::equals).orElse(true)) {
+                    if (rows >= Limits.ACCOUNTS_PER_PAGE) {
+                        return new Payouts(page, Optional.of(ledger.firstPayout() + at));
+                    }
+                    page.add(payout);
+                    rows += payout.rows().size();
+                }
+            }
+            return new Payouts(page, Optional.empty());
+        }
+    }
 
     public record SnapshotPage(byte[] bytes) {}
 }

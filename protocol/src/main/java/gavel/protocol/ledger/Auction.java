@@ -20,6 +20,7 @@ public final class Auction {
     private final Digest id;
     private final int number;
     private final long listedAt;
+    private final boolean listedSinceUpgrade;
     private final Instruction.ListAuction terms;
     private final NavigableMap<Integer, Cut> cuts = new TreeMap<>();
     private final NavigableMap<Integer, List<Blind>> blinds = new TreeMap<>();
@@ -30,10 +31,17 @@ public final class Auction {
     private @Nullable Unlock unlock;
     private @Nullable CertifiedResult result;
 
-    Auction(Digest id, int number, long listedAt, Instruction.ListAuction terms, Accounts accounts) {
+    Auction(
+            Digest id,
+            int number,
+            long listedAt,
+            boolean listedSinceUpgrade,
+            Instruction.ListAuction terms,
+            Accounts accounts) {
         this.id = id;
         this.number = number;
         this.listedAt = listedAt;
+        this.listedSinceUpgrade = listedSinceUpgrade;
         this.terms = terms;
         this.bidders = accounts.live(number);
     }
@@ -45,6 +53,11 @@ public final class Auction {
     /** The height of the block that listed it. */
     public long listedAt() {
         return listedAt;
+    }
+
+    /** False if a release up to 2.0.0 listed it. See {@link Ledger#upgradedAt}. */
+    public boolean listedSinceUpgrade() {
+        return listedSinceUpgrade;
     }
 
     public Instruction.ListAuction terms() {

@@ -15,7 +15,8 @@ import gavel.wire.Tag;
 import java.util.List;
 
 /** What the control log carries. Bids never enter it. */
-public sealed interface Command permits Order, Command.Close, Command.Publish, Command.HoldShard, Command.Settle {
+public sealed interface Command
+        permits Order, Command.OrderV1, Command.Close, Command.Publish, Command.HoldShard, Command.Settle {
     /** What it decides. Of the commands with one subject, only the first in the log has any effect. */
     Digest subject();
 
@@ -25,6 +26,25 @@ public sealed interface Command permits Order, Command.Close, Command.Publish, C
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
     default boolean isRetired() {
         return false;
+    }
+
+    /** An order as logs up to 2.0.0 have it. It comes before {@link Ledger#upgradedAt}, and overtakes no other. */
+    @Tag(1)
+    record OrderV1(Order order) implements Command {
+        @Override
+        public Digest subject() {
+            return order.subject();
+        }
+
+        @Override
+        public boolean verify(Cluster cluster) {
+            return order.verify(cluster);
+        }
+
+        @Override
+        public boolean isRetired() {
+            return true;
+        }
     }
 
     /** Fixes one shard's cut. */

@@ -14,12 +14,38 @@ import gavel.wire.Domain;
 import gavel.wire.Tag;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What the exchange can order. Each takes effect whole or not at all, and giving it twice does no more than once. */
-public sealed interface Instruction {
+public sealed interface Instruction extends Order.Content {
     /** The most accounts in one order. */
     int MAX_ROWS = 50_000;
+
+    Domain TOPIC = new Domain("order-topic");
+
+    /** What it is about. A command's repeat has the same topic even if its close, deposits or order of rows differ. */
+    default Digest topic() {
+        return switch (this) {
+            case Enrol enrol ->
+                TOPIC.hash(
+                        "accounts",
+                        enrol.accounts().stream()
+                                .map(Enrolment::account)
+                                .sorted()
+                                .collect(Collectors.joining(",")));
+            case Credit credit -> TOPIC.hash("reference", credit.reference());
+            case PayOut payOut -> TOPIC.hash("reference", payOut.reference());
+            case PayOutV1 payOut -> TOPIC.hash("reference", payOut.reference());
+            case ListAuction terms -> TOPIC.hash("listing", terms.listing().name());
+            case Suspend suspend -> TOPIC.hash("suspension", suspend.account());
+            case ChangeKey change -> TOPIC.hash("key", change.account());
+            case Cancel cancel -> TOPIC.hash("cancellation", cancel.auction());
+            case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
+            case Inherit inherit -> TOPIC.hash("inheritance", inherit.page());
+            case InheritV1 inherit -> inherit.current().topic();
+        };
+    }
 
     /**
      * One new account.

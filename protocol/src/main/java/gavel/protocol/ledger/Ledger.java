@@ -44,13 +44,14 @@ public final class Ledger {
     private final List<Ended> endedInOrder = new ArrayList<>();
     private long height;
     private long checkpointHeight;
+    private long upgradedAt;
     private @Nullable Auction lastSettled;
     private @Nullable Judged judged;
 
     public Ledger(Cluster cluster) {
         this.cluster = cluster;
         this.accounts = new Accounts(cluster);
-        this.payouts = new Payouts(accounts);
+        this.payouts = new Payouts(accounts, () -> upgradedAt > 0);
         this.succession = new Succession(cluster);
     }
 
@@ -62,6 +63,14 @@ public final class Ledger {
     /** The height of the latest checkpoint, or 0. One follows a settlement that leaves no auction closed. */
     public long checkpointHeight() {
         return checkpointHeight;
+    }
+
+    /**
+     * The height of the first order that is no {@link Command.OrderV1}, or 0. The rules that 2.0.0 lacked start there, so
+     * that older logs lead to the checkpoints that they always had.
+     */
+    public long upgradedAt() {
+        return upgradedAt;
     }
 
     /** In the order listed. */
@@ -124,6 +133,11 @@ public final class Ledger {
         return payouts.all();
     }
 
+    /** The number of the first of those. A payout keeps its number when older ones are dropped. */
+    public int firstPayout() {
+        return payouts.dropped();
+    }
+
     /** The id of the cluster whose accounts this one took over. */
     public Optional<Digest> predecessor() {
         return succession.predecessor();
@@ -142,6 +156,7 @@ public final class Ledger {
     public boolean wants(Command command) {
         return switch (command) {
             case Order order -> successor().isEmpty() && decided(order).isEmpty() && !orders.tooOld(order);
+            case Command.OrderV1(Order order) -> wants(order);
             case Command.Close close ->
                 close.shard() >= 0
                         && close.shard() < cluster.shards()
@@ -194,8 +209,11 @@ public final class Ledger {
         if (checkpointHeight != height) {
             throw new IllegalStateException("height " + height + " is not a checkpoint");
         }
+        Optional<Snapshot.Upgrade> upgrade = upgradedAt == 0
+                ? Optional.empty()
+                : Optional.of(new Snapshot.Upgrade(upgradedAt, orders.topics(), payouts.keeping()));
         return new Snapshot(
-                Snapshot.version(payouts()),
+                Snapshot.version(payouts(), upgrade),
                 height,
                 accounts.all(),
                 unsettled.values().stream().map(Auction::image).toList(),
@@ -203,7 +221,8 @@ public final class Ledger {
                 orders.image(),
                 predecessor(),
                 successor(),
-                payouts());
+                payouts(),
+                upgrade);
     }
 
     /** Jumps to a later, verified state of the same log. Auctions already handed out follow the jump. */
@@ -213,14 +232,14 @@ public final class Ledger {
         judged = null;
         lastSettled = null;
         snapshot.accounts().forEach(accounts::put);
-        payouts.restore(snapshot.payouts());
-        orders.restore(snapshot.orders());
+        upgradedAt = snapshot.upgrade().map(Snapshot.Upgrade::height).orElse(0L);
+        payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
+        orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
         succession.restore(snapshot.predecessor(), snapshot.successor());
         snapshot.ended().forEach(this::record);
         for (Snapshot.OpenAuction open : snapshot.open()) {
             unsettled
-                    .computeIfAbsent(
-                            open.id(), id -> new Auction(id, open.number(), open.listedAt(), open.terms(), accounts))
+                    .computeIfAbsent(open.id(), id -> newAuction(id, open.number(), open.listedAt(), open.terms()))
                     .restore(open);
         }
     }
@@ -229,9 +248,11 @@ public final class Ledger {
         switch (command) {
             case Order order -> {
                 Ruling ruling = ruling(order);
-                ruling.effect().run();
-                orders.remember(new OrderMemory.Decided(order.subject(), order.issuedNs(), height, ruling.outcome()));
+                upgradedAt = upgradedAt == 0 ? height : upgradedAt;
+                orders.noteTopic(order);
+                decide(order, ruling);
             }
+            case Command.OrderV1(Order order) -> decide(order, ruling(order));
             case Command.Close close -> get(close.auction()).setCut(close.shard(), close.cut(cluster));
             case Command.Publish publish ->
                 publish.copies().forEach(copy -> get(copy.auction()).addBlind(copy));
@@ -240,11 +261,22 @@ public final class Ledger {
         }
     }
 
+    private void decide(Order order, Ruling ruling) {
+        ruling.effect().run();
+        orders.remember(new OrderMemory.Decided(order.subject(), order.issuedNs(), height, ruling.outcome()));
+    }
+
     /** An order is judged for the vote and again when it is applied, and a large one is worth judging once. */
     private Ruling ruling(Order order) {
         if (judged == null || !judged.order().equals(order)) {
             try {
-                judged = new Judged(order, rule(order.instruction()));
+                Ruling ruling = rule(order.instruction());
+                // Of two attempts that cross, the second is told that the thing is done.
+                RefusedException.unless(
+                        ruling.outcome() instanceof Outcome.Repeated || !orders.isOvertaken(order),
+                        Refusal.TOO_OLD,
+                        "");
+                judged = new Judged(order, ruling);
             } catch (RefusedException refused) {
                 judged = new Judged(order, Ruling.unchanged(refused.outcome()));
             }
@@ -300,9 +332,11 @@ public final class Ledger {
                 order,
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.orders().references().forEach(orders::use);
-                    payouts.restore(last.payouts().stream()
-                            .filter(payout -> !payout.waits())
-                            .toList());
+                    payouts.restore(
+                            last.payouts().stream()
+                                    .filter(payout -> !payout.waits())
+                                    .toList(),
+                            last.upgrade().map(Snapshot.Upgrade::payouts));
                 }));
     }
 
@@ -317,8 +351,11 @@ public final class Ledger {
                 unsettled.values().stream().noneMatch(other -> name(other).equals(name)), Refusal.NAME_TAKEN, name);
         RefusedException.unless(unsettled.size() < MAX_UNSETTLED, Refusal.TOO_MANY_AUCTIONS, name);
         RefusedException.unless(listings() < MAX_AUCTIONS, Refusal.LEDGER_FULL, name);
-        return new Ruling(
-                new Outcome.Listed(id), () -> unsettled.put(id, new Auction(id, listings(), height, terms, accounts)));
+        return new Ruling(new Outcome.Listed(id), () -> unsettled.put(id, newAuction(id, listings(), height, terms)));
+    }
+
+    private Auction newAuction(Digest id, int number, long listedAt, Instruction.ListAuction terms) {
+        return new Auction(id, number, listedAt, upgradedAt > 0 && listedAt >= upgradedAt, terms, accounts);
     }
 
     private Ruling cancel(Digest id, String reason) {

@@ -12,15 +12,41 @@ import gavel.wire.Wire;
  * An instruction signed by the exchange for one cluster. The ledger decides each order once: the same bytes sent again
  * get the first outcome, a refusal too. To try again after a refusal, sign anew.
  *
+ * <p>An order is <i>overtaken</i>, and changes nothing, if another on its {@link Instruction#topic} was decided after it
+ * was signed. So the outcome of a repeat ends every earlier attempt, wherever that still waits.
+ *
  * @param issuedNs the exchange's clock, which tells apart two orders with the same instruction
  */
-@Tag(1)
-public record Order(long issuedNs, Instruction instruction, Signature signature) implements Command {
+@Tag(8)
+public record Order(long issuedNs, Content content, Signature signature) implements Command {
     private static final Domain SIGNED = new Domain("order");
     private static final Domain SUBJECT = new Domain("subject-order");
 
-    public static Order sign(Cluster cluster, SigningKey exchange, long issuedNs, Instruction instruction) {
-        return new Order(issuedNs, instruction, exchange.sign(signed(cluster, issuedNs, instruction)));
+    /** With a bare instruction, only dates say which of two orders was signed later. */
+    public sealed interface Content permits Instruction, After {}
+
+    /**
+     * An instruction that needs no clock to say when it was signed.
+     *
+     * @param height how many blocks the log had by then
+     */
+    @Tag(13)
+    public record After(long height, Instruction instruction) implements Content {}
+
+    public static Order sign(Cluster cluster, SigningKey exchange, long issuedNs, Content content) {
+        return new Order(issuedNs, content, exchange.sign(signed(cluster, issuedNs, content)));
+    }
+
+    public Instruction instruction() {
+        return switch (content) {
+            case Instruction bare -> bare;
+            case After after -> after.instruction();
+        };
+    }
+
+    /** Whether it was signed before the decision of an order that has this date and is in the block at this height. */
+    boolean precedes(long otherIssuedNs, long otherHeight) {
+        return content instanceof After after ? after.height() < otherHeight : issuedNs < otherIssuedNs;
     }
 
     /** The signature stands for the content, which may be megabytes. Only the signer could make a second one. */
@@ -31,10 +57,10 @@ public record Order(long issuedNs, Instruction instruction, Signature signature)
 
     @Override
     public boolean verify(Cluster cluster) {
-        return cluster.roster().exchange().verify(signed(cluster, issuedNs, instruction), signature);
+        return cluster.roster().exchange().verify(signed(cluster, issuedNs, content), signature);
     }
 
-    private static Digest signed(Cluster cluster, long issuedNs, Instruction instruction) {
-        return SIGNED.hash(cluster.id(), issuedNs, Wire.encode(Instruction.class, instruction));
+    private static Digest signed(Cluster cluster, long issuedNs, Content content) {
+        return SIGNED.hash(cluster.id(), issuedNs, Wire.encode(Content.class, content));
     }
 }

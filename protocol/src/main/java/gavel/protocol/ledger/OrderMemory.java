@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * What stops an order acting twice, in bounded memory. When an order is forgotten, so is the right to log any order
- * dated that early. References guard against people, who sign the same file twice; the latest 65,536 are kept.
+ * dated that early, and the effect of any that was signed before its block. References guard against people, who sign the same file twice; the latest 65,536 are kept.
  */
 public final class OrderMemory {
     static final int MAX_ORDERS = 4096;
@@ -33,11 +34,23 @@ public final class OrderMemory {
 
     public record Image(long forgottenNs, List<Decided> orders, List<Reference> references) {}
 
+    /** The {@link Instruction#topic} of a decided order. */
+    public record Topic(Digest order, Digest topic) {}
+
+    /**
+     * What an {@link Image} leaves out, since the orders of older logs have no topics.
+     *
+     * @param forgottenHeight the highest block whose order's topic is forgotten
+     */
+    public record Topics(long forgottenHeight, List<Topic> topics) {}
+
     private final Map<Digest, Decided> byOrder = new HashMap<>();
     private final TreeSet<Decided> byAge =
             new TreeSet<>(Comparator.comparingLong(Decided::issuedNs).thenComparing(Decided::order));
     private final SequencedMap<String, Reference> references = new LinkedHashMap<>();
+    private final Map<Digest, Topic> topics = new LinkedHashMap<>();
     private long forgottenNs;
+    private long forgottenHeight;
 
     OrderMemory() {}
 
@@ -49,6 +62,22 @@ public final class OrderMemory {
         return order.issuedNs() <= forgottenNs;
     }
 
+    /** Whether an order on the same topic has been decided, or may have been, since this one was signed. */
+    boolean isOvertaken(Order order) {
+        Digest topic = order.instruction().topic();
+        return order.precedes(forgottenNs, forgottenHeight)
+                || topics.values().stream()
+                        .filter(known -> known.topic().equals(topic))
+                        .map(known -> Objects.requireNonNull(byOrder.get(known.order())))
+                        .anyMatch(other -> order.precedes(other.issuedNs(), other.height()));
+    }
+
+    /** Call it before the order is remembered. */
+    void noteTopic(Order order) {
+        topics.put(
+                order.subject(), new Topic(order.subject(), order.instruction().topic()));
+    }
+
     void remember(Decided decided) {
         byOrder.put(decided.order(), decided);
         byAge.add(decided);
@@ -56,6 +85,9 @@ public final class OrderMemory {
             Decided oldest = byAge.removeFirst();
             byOrder.remove(oldest.order());
             forgottenNs = oldest.issuedNs();
+            if (topics.remove(oldest.order()) != null) {
+                forgottenHeight = Math.max(forgottenHeight, oldest.height());
+            }
         }
     }
 
@@ -81,7 +113,14 @@ public final class OrderMemory {
         return new Image(forgottenNs, List.copyOf(byAge), List.copyOf(references.values()));
     }
 
-    void restore(Image image) {
+    Topics topics() {
+        return new Topics(forgottenHeight, List.copyOf(topics.values()));
+    }
+
+    void restore(Image image, Optional<Topics> known) {
+        topics.clear();
+        known.ifPresent(it -> it.topics().forEach(topic -> topics.put(topic.order(), topic)));
+        forgottenHeight = known.map(Topics::forgottenHeight).orElse(0L);
         byOrder.clear();
         byAge.clear();
         references.clear();

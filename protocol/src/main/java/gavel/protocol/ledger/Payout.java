@@ -31,6 +31,14 @@ public record Payout(String reference, int fromAuction, List<Row> rows) {
         }
     }
 
+    /**
+     * How long the ledger keeps the payouts that it has made.
+     *
+     * @param dropped how many it has dropped since {@link Ledger#upgradedAt}
+     * @param rowsLeft for each that it has, oldest first, how many more rows must be ordered before that may be dropped
+     */
+    public record Keeping(int dropped, List<Integer> rowsLeft) {}
+
     public Payout {
         Names.check("reference", reference);
         rows = List.copyOf(rows);

@@ -4,30 +4,55 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** The record of what each payout paid: all that wait, and the latest that have been made. */
+/**
+ * The record of what each payout paid: all that wait, and the latest that have been made. One block can make any number,
+ * so each also stays until the exchange has ordered {@link #MAX_MADE_ROWS} further rows. No more are kept for that than
+ * could wait.
+ */
 final class Payouts {
     static final int MAX_MADE_ROWS = 100_000;
 
+    /** @param keptUntil what {@code orderedRows} must reach before it is dropped */
+    private record Made(Payout payout, long keptUntil) {}
+
     private final Accounts accounts;
-    private final Deque<Payout> made = new ArrayDeque<>();
+    private final BooleanSupplier upgraded;
+    private final Deque<Made> made = new ArrayDeque<>();
 
     /** Oldest first, which is also the order in which they fall due. */
     private final Deque<Payout> waiting = new ArrayDeque<>();
 
     private int madeRows;
+    private long orderedRows;
+    private int dropped;
 
-    Payouts(Accounts accounts) {
+    Payouts(Accounts accounts, BooleanSupplier upgraded) {
         this.accounts = accounts;
+        this.upgraded = upgraded;
     }
 
     /** Oldest first. */
     List<Payout> all() {
-        return Stream.concat(made.stream(), waiting.stream()).toList();
+        return Stream.concat(made.stream().map(Made::payout), waiting.stream()).toList();
+    }
+
+    int dropped() {
+        return dropped;
+    }
+
+    Payout.Keeping keeping() {
+        return new Payout.Keeping(
+                dropped,
+                made.stream()
+                        .map(one -> Math.clamp(one.keptUntil() - orderedRows, 0, MAX_MADE_ROWS))
+                        .toList());
     }
 
     /** Records an accepted order. Call it before the order changes the accounts. */
@@ -43,6 +68,7 @@ final class Payouts {
                     account(account).payoutsFrom(fromAuction) + earlierRows,
                     Optional.of(transfer.amount()).filter(_ -> dueAtOnce)));
         }
+        orderedRows += rows.size();
         add(new Payout(reference, fromAuction, rows));
     }
 
@@ -62,22 +88,30 @@ final class Payouts {
         accounts.payDue(firstUnsettled);
     }
 
-    void restore(List<Payout> payouts) {
+    void restore(List<Payout> payouts, Optional<Payout.Keeping> keeping) {
         made.clear();
         waiting.clear();
         madeRows = 0;
-        payouts.forEach(this::add);
+        dropped = keeping.map(Payout.Keeping::dropped).orElse(0);
+        Iterator<Integer> rowsLeft =
+                keeping.map(Payout.Keeping::rowsLeft).orElse(List.of()).iterator();
+        payouts.forEach(payout -> keep(payout, rowsLeft.hasNext() ? rowsLeft.next() : 0));
     }
 
     private void add(Payout payout) {
+        keep(payout, upgraded.getAsBoolean() ? MAX_MADE_ROWS : 0);
+        while (madeRows > MAX_MADE_ROWS && made.getFirst().keptUntil() <= orderedRows) {
+            madeRows -= made.removeFirst().payout().rows().size();
+            dropped += upgraded.getAsBoolean() ? 1 : 0;
+        }
+    }
+
+    private void keep(Payout payout, int rowsLeft) {
         if (payout.waits()) {
             waiting.add(payout);
-            return;
-        }
-        made.add(payout);
-        madeRows += payout.rows().size();
-        while (madeRows > MAX_MADE_ROWS) {
-            madeRows -= made.removeFirst().rows().size();
+        } else {
+            made.add(new Made(payout, orderedRows + rowsLeft));
+            madeRows += payout.rows().size();
         }
     }
 

@@ -4,7 +4,8 @@ package gavel.protocol.ledger;
 public enum Refusal {
     BAD_SIGNATURE("the order is not signed by this cluster's exchange key"),
     BUSY("this validator has too many orders waiting; send the same order again"),
-    TOO_OLD("the order is dated before all that the ledger remembers; check the clock and sign it again"),
+    TOO_OLD(
+            "another order about the same thing was decided after this one was signed, or it is dated before all that the ledger remembers; if it is still meant, check the clock and give it again"),
     UNKNOWN_ACCOUNT("no such account is enrolled"),
     ACCOUNT_EXISTS("the account is enrolled with another key"),
     KEY_TAKEN("the key has been used before, and a key belongs to one account for ever"),

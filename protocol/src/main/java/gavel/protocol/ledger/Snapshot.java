@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 /**
  * A whole ledger at a checkpoint, where no auction is between its close entry and its settlement. It is immutable.
  *
- * @param version 2 if there are {@code payouts}. Otherwise it is 1, whose pages end before that list
+ * @param version 3 if there is an {@code upgrade}. Otherwise its pages end before that, and it is 2 if there are
+ *     {@code payouts}, or else 1, whose pages end before that list too
  */
 public record Snapshot(
         int version,
@@ -24,9 +25,14 @@ public record Snapshot(
         OrderMemory.Image orders,
         Optional<Digest> predecessor,
         Optional<Digest> successor,
-        List<Payout> payouts) {
+        List<Payout> payouts,
+        Optional<Upgrade> upgrade) {
     public static final int PAGE_BYTES = 4 << 20;
     private static final int EMPTY_LIST_BYTES = Integer.BYTES;
+    private static final int EMPTY_OPTIONAL_BYTES = 1;
+
+    /** What the ledger keeps from {@link Ledger#upgradedAt} on, which is {@code height}. */
+    public record Upgrade(long height, OrderMemory.Topics topics, Payout.Keeping payouts) {}
 
     public record ShardCut(int shard, Cut cut, boolean held) {}
 
@@ -39,19 +45,23 @@ public record Snapshot(
             List<Blind> blinds) {}
 
     public Snapshot {
-        if (version != version(payouts)) {
-            throw new IllegalArgumentException("a snapshot of version " + version + ", not " + version(payouts));
+        if (version != version(payouts, upgrade)) {
+            throw new IllegalArgumentException(
+                    "a snapshot of version " + version + ", not " + version(payouts, upgrade));
         }
     }
 
-    static int version(List<Payout> payouts) {
+    static int version(List<Payout> payouts, Optional<Upgrade> upgrade) {
+        if (upgrade.isPresent()) {
+            return 3;
+        }
         return payouts.isEmpty() ? 1 : 2;
     }
 
     /** Throws {@link MalformedException} unless these are the pages of a snapshot. */
     public static Snapshot of(List<byte[]> pages) {
         int length = pages.stream().mapToInt(page -> page.length).sum();
-        ByteBuffer whole = ByteBuffer.allocate(length + EMPTY_LIST_BYTES);
+        ByteBuffer whole = ByteBuffer.allocate(length + omittedBytes(1));
         pages.forEach(whole::put);
         return Wire.decode(Snapshot.class, whole.rewind().limit(length + omittedBytes(whole.getInt(0))));
     }
@@ -66,6 +76,6 @@ public record Snapshot(
     }
 
     private static int omittedBytes(int version) {
-        return version == 1 ? EMPTY_LIST_BYTES : 0;
+        return (version < 2 ? EMPTY_LIST_BYTES : 0) + (version < 3 ? EMPTY_OPTIONAL_BYTES : 0);
     }
 }

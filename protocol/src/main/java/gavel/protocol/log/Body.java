@@ -22,7 +22,8 @@ public record Body(List<Command> commands) {
         if (commands.isEmpty() || commands.size() > MAX_COMMANDS) {
             throw new IllegalArgumentException("a block has 1 to " + MAX_COMMANDS + " commands");
         }
-        if (commands.size() > 1 && commands.stream().anyMatch(Order.class::isInstance)) {
+        if (commands.size() > 1
+                && commands.stream().anyMatch(command -> order(command).isPresent())) {
             throw new IllegalArgumentException("an order has a block to itself");
         }
     }
@@ -37,6 +38,14 @@ public record Body(List<Command> commands) {
     }
 
     public Optional<Order> order() {
-        return commands.getFirst() instanceof Order order ? Optional.of(order) : Optional.empty();
+        return order(commands.getFirst());
+    }
+
+    private static Optional<Order> order(Command command) {
+        return switch (command) {
+            case Order order -> Optional.of(order);
+            case Command.OrderV1(Order order) -> Optional.of(order);
+            default -> Optional.empty();
+        };
     }
 }

@@ -148,6 +148,7 @@ final class LogWatch {
                                     books.charge(won.account(), won.amount().cents()));
                     books.end(settlement.auction());
                 });
+            case Command.OrderV1 _ -> PROGRESS.require(false, () -> "an order was logged in its retired form");
             case Command.PublishBlind _ -> PROGRESS.require(false, () -> "a blind with no proof was logged");
             case Command.PublishProvedBlind _, Command.HoldShard _ -> {}
         }
@@ -187,6 +188,7 @@ final class LogWatch {
                         + header.decision()
                                 .map(decision -> decision.outcome().getClass().getSimpleName())
                                 .orElse("nothing");
+            case Command.OrderV1(Order order) -> describe(header, order);
             case Command.Close close ->
                 "cut of " + name(close.auction()) + " in shard " + close.shard() + ": "
                         + close.cut(cluster).points().stream()
