@@ -3,6 +3,7 @@ import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
@@ -88,7 +89,7 @@ public class TraderSpeed {
         List<Wish> wishes = IntStream.range(from, from + count)
                 .mapToObj(i -> Wish.of("lot-" + i % LOTS, new Money(10_000), Optional.empty(), "r" + i))
                 .toList();
-        return bids.place(wishes, false, Progress.NONE).bids();
+        return bids.place(wishes, new Consent(false, true), Progress.NONE).bids();
     }
 
     private static long timeMs(int count, Supplier<List<OwnBid>> work) {

@@ -80,7 +80,7 @@ class AccountsTest extends Market {
         assertThat(json("account show").path("balance").path("held").asText()).isEqualTo("9000.00");
         // Without the account's own record of the bid, only the validators' count can stop the next.
         deleteFromStore(_ -> true);
-        assertThat(json("bid list")).isEmpty();
+        assertThat(json("bid list")).singleElement().matches(bid -> !bid.has("amount"));
         assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
         ok("exchange cancel drain --reason Done");
     }

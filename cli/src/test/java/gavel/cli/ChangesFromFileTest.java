@@ -63,7 +63,7 @@ class ChangesFromFileTest extends Market {
             List<Boolean> placed = together(30, i -> {
                 Wish wish = Wish.of("north", new Money(2_000), Optional.empty(), "r" + i);
                 try {
-                    return bids.place(List.of(wish), false, Progress.NONE).repeats() == 0;
+                    return bids.place(List.of(wish), FURTHER, Progress.NONE).repeats() == 0;
                 } catch (IllegalArgumentException e) {
                     assertThat(e).hasMessageContaining("0.00 free");
                     return false;
@@ -96,7 +96,7 @@ class ChangesFromFileTest extends Market {
             Optional<Money> deposit = Optional.of(new Money(900_000));
             bids.place(List.of(Wish.of("south", amount, deposit, "a")), false, Progress.NONE);
             ok("exchange credit %s --reference more", credit);
-            return bids.place(List.of(Wish.of("south", amount, deposit, "b")), false, Progress.NONE)
+            return bids.place(List.of(Wish.of("south", amount, deposit, "b")), FURTHER, Progress.NONE)
                     .bids()
                     .getFirst();
         });

@@ -10,6 +10,7 @@ import gavel.client.Network;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidStore;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.AuctionInfo;
@@ -48,6 +49,7 @@ import picocli.CommandLine;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class Market {
     static final String LOTS = "lot;reserve;deposit;lowest;highest\nnorth;100;500;10;400\nsouth;100;;;\n";
+    static final Consent FURTHER = new Consent(false, true);
 
     /** Five seconds of pauses, the "few" that are promised. Counting them, not the time, spares a stalled machine. */
     private static final int MOST_POLLS = 50;

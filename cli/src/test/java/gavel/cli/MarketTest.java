@@ -104,7 +104,7 @@ class MarketTest extends Market {
 
         Wish wish = Wish.of("north", new Money(2000), Optional.empty(), "second");
         Path receipts = storeFile(4);
-        assertThatThrownBy(() -> withBids(own -> own.place(List.of(wish), false, (_, _) -> block(receipts))))
+        assertThatThrownBy(() -> withBids(own -> own.place(List.of(wish), FURTHER, (_, _) -> block(receipts))))
                 .isInstanceOfSatisfying(
                         ClusterException.class, e -> assertThat(e.isRefusal()).isFalse())
                 .hasMessageContaining("what was sent may count");

@@ -46,6 +46,10 @@ final class EntrySearch {
     private static final Duration PATIENCE = Duration.ofMillis(100);
 
     private static final Duration LONGEST_STALL = Duration.ofSeconds(8);
+
+    /** How long it waits for the rest once too many have failed, since they may yet show an entry or refuse. */
+    private static final Duration LAST_CHANCE = Duration.ofSeconds(1);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Client client;
@@ -66,15 +70,14 @@ final class EntrySearch {
         this.known = new SlotMarks(knownSlots.stream().mapToLong(SlotMarks::mark));
     }
 
-    /** @param limit after which it makes do with fewer than a quorum */
-    CompletableFuture<Entries> start(Optional<Duration> limit) {
+    CompletableFuture<FoundEntries> start() {
         Links links = client.links(shard);
         return CompletableFuture.supplyAsync(links::preference, links.loop())
                 .thenApplyAsync(
                         order -> {
                             ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                             try {
-                                return search(order, limit, new ExecutorCompletionService<>(threads));
+                                return search(order, new ExecutorCompletionService<>(threads));
                             } catch (InterruptedException e) {
                                 throw new CompletionException(e);
                             } finally {
@@ -84,16 +87,15 @@ final class EntrySearch {
                         Thread::startVirtualThread);
     }
 
-    private Entries search(List<Integer> order, Optional<Duration> limit, CompletionService<Integer> listings)
-            throws InterruptedException {
+    private FoundEntries search(List<Integer> order, CompletionService<Integer> listings) throws InterruptedException {
         long startNs = System.nanoTime();
         List<Throwable> failures = new ArrayList<>();
         int asked = 0;
         int finished = 0;
         while (finished < cluster.quorum()
-                && failures.size() + (limit.isPresent() ? finished : cluster.quorum() - 1) < order.size()
-                && !hasPassed(LONGEST_STALL, advancedNs)
-                && limit.filter(it -> hasPassed(it, startNs)).isEmpty()) {
+                && finished + failures.size() < order.size()
+                && !(isHopeless(failures) && refusals(failures).size() >= cluster.overlap())
+                && !hasPassed(isHopeless(failures) ? LAST_CHANCE : LONGEST_STALL, advancedNs)) {
             while (asked
                     < (hasPassed(PATIENCE, startNs)
                             ? order.size()
@@ -107,14 +109,24 @@ final class EntrySearch {
                 advancedNs = System.nanoTime();
             } else if (listing != null) {
                 failures.add(listing.exceptionNow());
+                advancedNs = System.nanoTime();
             }
         }
-        if (finished < cluster.quorum() && limit.isEmpty()) {
-            throw tooFew(finished, failures);
-        }
         synchronized (found) {
-            return Entries.concat(List.copyOf(found.values()));
+            return new FoundEntries(
+                    Entries.concat(List.copyOf(found.values())),
+                    finished < cluster.quorum() ? Optional.of(tooFew(finished, failures)) : Optional.empty());
         }
+    }
+
+    private boolean isHopeless(List<Throwable> failures) {
+        return failures.size() > cluster.size() - cluster.quorum();
+    }
+
+    private static List<Throwable> refusals(List<Throwable> failures) {
+        return failures.stream()
+                .filter(failure -> failure instanceof ClusterException it && it.isRefusal())
+                .toList();
     }
 
     /** Takes all that one validator holds, and returns its number. */
@@ -129,7 +141,7 @@ final class EntrySearch {
             Reply reply = client.call(validator, shard, Call.post(Urls.ownEntries(auction), signed))
                     .get();
             if (reply.blamesRequest()) {
-                throw new ClusterException(true, reply.problem());
+                throw new ClusterException(!reply.isUnsureOfAbsence(), reply.problem());
             }
             if (reply.isBusy()) {
                 Thread.sleep(PATIENCE);
@@ -184,14 +196,15 @@ final class EntrySearch {
     }
 
     private ClusterException tooFew(int finished, List<Throwable> failures) {
-        long refusals = failures.stream()
-                .filter(failure -> failure instanceof ClusterException it && it.isRefusal())
-                .count();
+        List<Throwable> refusals = refusals(failures);
+        if (refusals.size() >= cluster.overlap()) {
+            return new ClusterException(true, String.valueOf(refusals.getLast().getMessage()));
+        }
         String trouble = failures.isEmpty()
                 ? "the others did not answer in time"
                 : Futures.cause(failures.getLast()).getMessage();
         return new ClusterException(
-                refusals >= cluster.overlap(),
+                false,
                 "%d validators must list the account's entries, and %d did (%s)"
                         .formatted(cluster.quorum(), finished, trouble));
     }

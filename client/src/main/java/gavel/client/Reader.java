@@ -28,7 +28,6 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -288,13 +287,18 @@ public final class Reader {
      */
     public CompletableFuture<Entries> unknownEntries(
             Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start(Optional.empty());
+        return searchEntries(auction, account, key, knownSlots).thenApply(found -> {
+            if (found.shortfall().isPresent()) {
+                throw found.shortfall().get();
+            }
+            return found.entries();
+        });
     }
 
-    /** The same, but without q validators' answers by then it gives what the others have shown, and so it never fails. */
-    public CompletableFuture<Entries> unknownEntriesWithin(
-            Duration patience, Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start(Optional.of(patience));
+    /** The same, but without q validators' answers it gives what the others have shown, and says so. */
+    public CompletableFuture<FoundEntries> searchEntries(
+            Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start();
     }
 
     /**

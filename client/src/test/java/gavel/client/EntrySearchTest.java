@@ -13,10 +13,11 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,11 +70,27 @@ class EntrySearchTest extends OnScriptedCluster {
         Entries real = entry(KEY, 1);
         IntStream.rangeClosed(ScriptedCluster.QUORUM, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> answer(asked, List.of(), asked.validator() == 1 ? List.of(real) : List.of());
-        assertThat(network.client()
-                        .reader()
-                        .unknownEntriesWithin(Duration.ofMinutes(1), AUCTION, "anna", KEY, List.of())
-                        .join())
-                .isEqualTo(real);
+        FoundEntries found = network.client()
+                .reader()
+                .searchEntries(AUCTION, "anna", KEY, List.of())
+                .join();
+        assertThat(found.entries()).isEqualTo(real);
+        assertThat(found.shortfall()).isPresent();
+    }
+
+    @Test
+    void validatorsThatFailFirstDoNotHideThatTheOthersRefuse() {
+        servers.script = asked -> {
+            if (asked.turn() < ScriptedCluster.SIZE - ScriptedCluster.QUORUM) {
+                asked.fail(500, "broken");
+            } else {
+                CompletableFuture.delayedExecutor(20L * asked.turn(), TimeUnit.MILLISECONDS)
+                        .execute(() -> asked.fail(403, "no account has this key"));
+            }
+        };
+        assertThatThrownBy(() -> search(List.of()))
+                .isInstanceOfSatisfying(
+                        ClusterException.class, e -> assertThat(e.isRefusal()).isTrue());
     }
 
     @Test

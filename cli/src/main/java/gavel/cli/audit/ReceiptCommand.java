@@ -6,7 +6,7 @@ import gavel.cli.Exit;
 import gavel.client.audit.Complaint;
 import gavel.client.audit.Export;
 import gavel.protocol.Money;
-import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.file.Evidence;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +31,7 @@ final class ReceiptCommand extends Action {
 
     @Override
     protected Exit run() {
-        Complaint complaint = Complaint.settle(cluster.read(), new Export(folder), ReceiptFile.FORMAT.read(receipt));
+        Complaint complaint = Complaint.settle(cluster.read(), new Export(folder), Evidence.read(receipt));
         print(complaint, out -> {
             out.printf("%s: %s.%n", complaint.verdict().name().replace('_', ' '), complaint.reason());
             out.printf("Slot     %s%n", complaint.slot());

@@ -3,9 +3,6 @@ package gavel.cli.desk;
 import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
-import gavel.client.Times;
-import gavel.client.trader.Bids;
-import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
@@ -39,16 +36,7 @@ final class Resender implements AutoCloseable {
 
     private static void seekReceipts(Trader trader, AuctionInfo auction) {
         try {
-            Bids bids = trader.bids(auction);
-            if (bids.stored().stream().noneMatch(bid -> bid.state() == OwnBid.State.UNCONFIRMED)) {
-                return;
-            }
-            if (Times.nowNs() < auction.closeNs()) {
-                bids.resend(Progress.NONE);
-            } else {
-                // A copy would now be refused, which would say nothing about the copies sent before.
-                bids.refresh(Progress.NONE);
-            }
+            trader.bids(auction).resend(Progress.NONE);
         } catch (RuntimeException e) {
             // The page shows a lost quorum or a damaged folder by itself. Whatever it was, the next round must come.
             Failure failure = Errors.explain(e);

@@ -2,6 +2,7 @@ package gavel.cli.trade;
 
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
+import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
@@ -14,13 +15,15 @@ import gavel.client.trader.Trader;
 import gavel.client.trader.UnknownBid;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.file.Evidence;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,19 +47,8 @@ import picocli.CommandLine.Parameters;
 public final class BidCommand {
     static final String WHICH = "The bid's reference, its lot, or the first 6 or more digits of its slot.";
 
-    static Report<OwnBid> report(TableOptions table) {
-        return new Report<OwnBid>()
-                .column("lot", OwnBid::lot)
-                .column("amount", OwnBid::amount)
-                .column("deposit", OwnBid::deposit)
-                .column("reference", OwnBid::reference)
-                .column("state", table.isText() ? BidCommand::inWords : OwnBid::describe)
-                .column("stamp", bid -> bid.rank().map(rank -> Words.stamp(rank.stampNs())))
-                .column("slot", bid -> table.slot(bid.slot()));
-    }
-
     /** For people, to whom a bid that counts and has a change in doubt must not look like one that never arrived. */
-    private static String inWords(OwnBid bid) {
+    static String inWords(OwnBid bid) {
         if (bid.pending().isPresent()) {
             return (bid.rank().isPresent() ? "acknowledged" : "unconfirmed")
                     + (bid.pending().get() == OwnBid.Change.WITHDRAWAL ? ", withdrawal" : ", replacement")
@@ -173,13 +165,29 @@ public final class BidCommand {
                 note("These states are as last stored, and may be out of date: " + e.getMessage() + ".");
                 bids = own.stored();
                 exit = e.isRefusal() ? Exit.FAILED : Exit.UNAVAILABLE;
+            } catch (UncheckedIOException e) {
+                bids = own.stored();
+                note("These states are as last stored, and may be out of date: the news could not be stored (%s)."
+                        .formatted(Errors.explain(e).getMessage()));
+                exit = Exit.UNAVAILABLE;
             }
-            Report<OwnBid> report =
-                    table.isText() ? report(table) : report(table).exportOf(auction.id());
             String cancelled = auction.reason()
                     .map(reason -> " It was cancelled (" + reason + "), so none counts and every deposit is free.")
                     .orElse("");
-            table.print(this, bids, report, bids, "In " + auction.name() + ", " + tally(bids) + "." + cancelled);
+            String summary = "In " + auction.name() + ", " + tally(bids) + "." + cancelled;
+            // A program would not read the note about the bids that the folder lacks.
+            List<UnknownBid> unknown = own.unknownBids();
+            List<BidRow> rows = Stream.concat(
+                            bids.stream().map(bid -> BidRow.of(bid, table)),
+                            unknown.stream().filter(_ -> !table.isText()).map(BidRow::of))
+                    .toList();
+            Report<BidRow> report = BidRow.report(table);
+            table.print(
+                    this,
+                    Stream.concat(bids.stream(), unknown.stream()).toList(),
+                    table.isText() ? report : report.exportOf(auction.id()),
+                    rows,
+                    summary);
             lacking(own).ifPresent(this::note);
             return exit;
         }
@@ -187,7 +195,8 @@ public final class BidCommand {
 
     @Command(
             name = "receipt",
-            description = "Write a bid's receipt to a file, for 'gavel audit receipt'. It does not show the amount.",
+            description = "Write a bid's receipt to a file, for 'gavel audit receipt'. It does not show the amount, "
+                    + "unless it was lost and the bid's public row serves in its place.",
             footer = "  gavel bid receipt north-1 --out receipt.json --account hydro")
     static final class Receipt extends TraderAction {
         @Parameters(paramLabel = "BID", description = WHICH)
@@ -201,8 +210,8 @@ public final class BidCommand {
 
         @Override
         protected Exit run(Client client, Trader trader) {
-            ReceiptFile receipt = trader.bids(which.current(client)).receipt(bid);
-            ReceiptFile.FORMAT.write(file, receipt);
+            Evidence receipt = trader.bids(which.current(client)).evidence(bid);
+            receipt.write(file);
             printExactly(
                     receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));
             return Exit.OK;

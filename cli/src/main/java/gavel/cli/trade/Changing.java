@@ -15,6 +15,7 @@ import gavel.client.trader.UnknownBid;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -51,6 +52,17 @@ abstract class Changing extends TraderAction {
 
     abstract Instruction many(Path file);
 
+    /** The state that each bid must be in for the command to have succeeded. */
+    abstract OwnBid.State goal();
+
+    final Exit exit(Stream<OwnBid.State> states) {
+        List<OwnBid.State> left = states.filter(state -> state != goal()).toList();
+        if (left.contains(OwnBid.State.UNCONFIRMED)) {
+            return Exit.UNAVAILABLE;
+        }
+        return left.isEmpty() ? Exit.OK : Exit.FAILED;
+    }
+
     @Override
     protected final Exit run(Client client, Trader trader) {
         Supplier<AuctionInfo> meant = meanwhile(which, client, trader);
@@ -79,7 +91,7 @@ abstract class Changing extends TraderAction {
         } else {
             printSent(auction, table, changed, List.of(changed), "");
         }
-        return BidCommand.exit(List.of(changed));
+        return exit(Stream.of(changed.state()));
     }
 
     @Command(
@@ -105,6 +117,11 @@ abstract class Changing extends TraderAction {
         private Force force;
 
         @Override
+        OwnBid.State goal() {
+            return OwnBid.State.ACKNOWLEDGED;
+        }
+
+        @Override
         Instruction one(String bid) {
             Money to = Optional.ofNullable(amount)
                     .orElseThrow(() -> new Failure(
@@ -125,7 +142,7 @@ abstract class Changing extends TraderAction {
                 }
                 String summary = "In " + auction.name() + ", at the new amounts, " + BidCommand.tally(replaced) + ".";
                 printSent(auction, table, replaced, replaced, summary);
-                return BidCommand.exit(replaced);
+                return exit(replaced.stream().map(OwnBid::state));
             };
         }
     }
@@ -139,6 +156,11 @@ abstract class Changing extends TraderAction {
                 "  gavel bid withdraw --file lots.csv --account hydro --auction 2027-03-01"
             })
     static final class Withdraw extends Changing {
+        @Override
+        OwnBid.State goal() {
+            return OwnBid.State.WITHDRAWN;
+        }
+
         @Override
         Instruction one(String bid) {
             return (auction, bids) -> {
@@ -160,10 +182,9 @@ abstract class Changing extends TraderAction {
                 try (LazyBar bar = new LazyBar(total -> progress("Withdrawals", total))) {
                     withdrawn = bids.withdraw(names, bar);
                 }
-                List<OwnBid.State> left = Stream.concat(
+                List<OwnBid.State> states = Stream.concat(
                                 withdrawn.bids().stream().map(OwnBid::state),
                                 withdrawn.unknown().stream().map(UnknownBid::state))
-                        .filter(state -> state != OwnBid.State.WITHDRAWN && state != OwnBid.State.REPLACED)
                         .toList();
                 String refusal = withdrawn.bids().stream()
                         .flatMap(bid -> bid.changeRefusal().stream())
@@ -172,12 +193,12 @@ abstract class Changing extends TraderAction {
                         .orElse("");
                 String summary = "In %s, %d of %s withdrawn.%s"
                         .formatted(
-                                auction.name(), names.size() - left.size(), Words.count(names.size(), "bid"), refusal);
+                                auction.name(),
+                                Collections.frequency(states, goal()),
+                                Words.count(names.size(), "bid"),
+                                refusal);
                 printSent(auction, table, withdrawn, withdrawn.bids(), summary);
-                if (left.contains(OwnBid.State.UNCONFIRMED)) {
-                    return Exit.UNAVAILABLE;
-                }
-                return left.isEmpty() ? Exit.OK : Exit.FAILED;
+                return exit(states.stream());
             };
         }
     }

@@ -6,8 +6,8 @@ import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
-import gavel.client.Futures;
 import gavel.client.trader.Bids;
+import gavel.client.trader.CarryOver;
 import gavel.client.trader.Consent;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
@@ -15,7 +15,6 @@ import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.ledger.Stage;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -35,9 +34,7 @@ abstract class Placing extends TraderAction {
     @Mixin
     Force force;
 
-    @Option(
-            names = "--further",
-            description = "Allow a new bid on a lot where you already have another amount. Both will stand.")
+    @Option(names = "--further", description = "Allow a new bid on a lot where you already have one. Both will stand.")
     private boolean further;
 
     final Consent consent() {
@@ -59,11 +56,16 @@ abstract class Placing extends TraderAction {
                 : " " + placed.repeats() + " had been given before, and none was placed twice.";
         String summary = "In " + auction.name() + ", " + BidCommand.tally(placed.bids()) + "." + repeats;
         printSent(auction, table, placed, placed.bids(), summary);
-        return finish(placed);
+        return finish(trader.bids(auction), placed);
     }
 
-    final Exit finish(Bids.Placed placed) {
+    final Exit finish(Bids bids, Bids.Placed placed) {
+        BidCommand.lacking(bids).ifPresent(this::note);
         Exit exit = BidCommand.exit(placed.bids());
+        if (placed.repeats() > 0 && placed.doubt().isPresent()) {
+            note("These states may be out of date: " + placed.doubt().get() + ".");
+            exit = Exit.UNAVAILABLE;
+        }
         if (exit == Exit.UNAVAILABLE) {
             note("An unconfirmed bid may or may not count. Give the same command again: it cannot place a bid twice.");
         }
@@ -97,6 +99,7 @@ abstract class Placing extends TraderAction {
             Bids.Placed placed = trader.bids(auction).place(List.of(wish), consent(), Progress.NONE);
             OwnBid bid = placed.bids().getFirst();
             if (bid.state() == OwnBid.State.WITHDRAWN || bid.state() == OwnBid.State.REPLACED) {
+                BidCommand.lacking(trader.bids(auction)).ifPresent(this::note);
                 // Whoever places one bid wants it to stand, and would take exit code 0 to mean that it does.
                 throw new Failure(
                         Exit.BAD_INPUT,
@@ -106,9 +109,9 @@ abstract class Placing extends TraderAction {
             print(bid, out -> out.println(BidCommand.line(bid)));
             if (placed.repeats() > 0) {
                 note(
-                        "This bid had been given before, and was not placed twice. For a second one, give a new --reference.");
+                        "This bid had been given before, and was not placed twice. For a second one, give --further and a new --reference.");
             }
-            return finish(placed);
+            return finish(trader.bids(auction), placed);
         }
     }
 
@@ -150,27 +153,33 @@ abstract class Placing extends TraderAction {
         @Override
         protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.meant(client);
-            String name = from == null ? auction.name() : from;
-            Bids earlier = Futures.await(client.reader().auctions()).reversed().stream()
-                    .filter(old ->
-                            old.name().equals(name) || old.id().toString().equals(name))
-                    // A name may be used day after day, and bids from before one that was held are spent.
-                    .takeWhile(old -> from != null || old.stage() != Stage.SETTLED)
-                    .filter(old -> old.stage() == Stage.CANCELLED)
-                    .map(trader::bids)
-                    .filter(bids -> !bids.stored().isEmpty())
-                    .findFirst()
+            CarryOver carried = trader.bids(auction)
+                    .carryOver(Optional.ofNullable(from), consent())
                     .orElseThrow(() -> new Failure(
                             Exit.FAILED,
-                            "the account has no bids in a cancelled auction " + name + ": name one with --from"));
-            earlier.refresh(Progress.NONE);
-            BidCommand.lacking(earlier).ifPresent(bids -> note("Not placed again. " + bids));
+                            "the account has no bids in a cancelled auction %s: name one with --from"
+                                    .formatted(from == null ? auction.name() : from)));
+            carried.leftOut().forEach(bid -> note(line(bid)));
+            boolean missed = carried.leftOut().stream().anyMatch(CarryOver.LeftOut::missed);
+            if (carried.wishes().isEmpty() && missed) {
+                throw new Failure(Exit.FAILED, "none of the bids that stood can be placed again");
+            }
             note(("The old copies are never opened, but after their listed close they are safe from only %s "
                             + "acting together, not %d. To change an amount, use 'gavel bid replace'.")
                     .formatted(
                             Words.count(client.cluster().overlap() - 1, "validator"),
                             client.cluster().quorum() - 1));
-            return placeAll(trader, auction, earlier.standing(), table);
+            Exit exit = placeAll(trader, auction, carried.wishes(), table);
+            return exit == Exit.OK && missed ? Exit.FAILED : exit;
+        }
+
+        private static String line(CarryOver.LeftOut bid) {
+            return "Not placed again: %s on %s%s: %s."
+                    .formatted(
+                            bid.amount().map(Money::toString).orElse("a bid"),
+                            bid.lot(),
+                            bid.reference().isEmpty() ? "" : " (" + bid.reference() + ")",
+                            bid.why());
         }
     }
 }

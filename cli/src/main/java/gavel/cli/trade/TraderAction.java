@@ -57,15 +57,16 @@ public abstract class TraderAction extends ClusterAction {
 
     /** Prints what came of sending many entries. At a terminal, a long table shows only the bids that are not in order. */
     final void printSent(AuctionInfo auction, TableOptions table, Object value, List<OwnBid> bids, String summary) {
-        List<OwnBid> shown = bids.stream()
+        List<BidRow> shown = bids.stream()
                 .filter(bid -> !table.isText()
                         || bids.size() <= MOST_SHOWN
                         || bid.state() == OwnBid.State.UNCONFIRMED
                         || bid.rank().isEmpty()
                         || bid.changeRefusal().isPresent())
+                .map(bid -> BidRow.of(bid, table))
                 .toList();
         try {
-            table.print(this, value, BidCommand.report(table), shown, summary);
+            table.print(this, value, BidRow.report(table), shown, summary);
         } catch (UncheckedIOException e) {
             // Its own exit code would say that nothing was sent.
             note(summary);

@@ -1,7 +1,9 @@
 package gavel.client.audit;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.file.RowProofFile;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.Rank;
@@ -32,13 +34,42 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
     }
 
     /** Throws IllegalArgumentException if the export is not of the receipt's auction. */
-    public static Complaint settle(Cluster cluster, Export export, ReceiptFile claim) {
+    public static Complaint settle(Cluster cluster, Export export, Evidence claim) {
+        return switch (claim) {
+            case ReceiptFile receipt -> byReceipt(cluster, export, receipt);
+            case RowProofFile proof -> byRow(cluster, export, proof);
+        };
+    }
+
+    private static Export.Manifest manifest(Cluster cluster, Export export, Digest auction) {
         Export.Manifest manifest = export.manifest(cluster);
-        CertifiedHeader next = claim.receipt().next();
-        if (!next.header().auction().equals(manifest.auction())) {
+        if (!auction.equals(manifest.auction())) {
             throw new IllegalArgumentException("the receipt is for auction %s, and the export is of %s (%s)"
-                    .formatted(next.header().auction(), manifest.auction(), manifest.name()));
+                    .formatted(auction, manifest.auction(), manifest.name()));
         }
+        return manifest;
+    }
+
+    private static Complaint byRow(Cluster cluster, Export export, RowProofFile claim) {
+        Digest auction = manifest(cluster, export, claim.proof().lot().summary().auction())
+                .auction();
+        if (claim.proof().verify(cluster, auction, claim.slot()).isEmpty()) {
+            return of(Verdict.FALSE_RECEIPT, claim, "it proves no row of this slot in a result that a quorum signed");
+        }
+        try {
+            Optional<RevealedRow> row =
+                    claim.proof().under(Settled.read(cluster, export, auction).summary(), claim.slot());
+            return row.isPresent()
+                    ? new Complaint(Verdict.COUNTED, claim.slot(), "it is in the signed rows", row)
+                    : of(Verdict.LOST, claim, "a quorum signed a result with this row, and another was settled");
+        } catch (Fault fault) {
+            return of(Verdict.UNDECIDED, claim, fault.finding().detail());
+        }
+    }
+
+    private static Complaint byReceipt(Cluster cluster, Export export, ReceiptFile claim) {
+        CertifiedHeader next = claim.receipt().next();
+        Export.Manifest manifest = manifest(cluster, export, next.header().auction());
         if (!next.check(new Checks(cluster)).getAsBoolean() || next.header().number() == 1) {
             return of(Verdict.FALSE_RECEIPT, claim, "no quorum of this cluster signed it");
         }
@@ -107,7 +138,7 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 Verdict.COUNTED, claim.slot(), "it is in the cut and in the signed rows", Optional.of(row));
     }
 
-    private static Complaint of(Verdict verdict, ReceiptFile claim, String reason) {
+    private static Complaint of(Verdict verdict, Evidence claim, String reason) {
         return new Complaint(verdict, claim.slot(), reason, Optional.empty());
     }
 }

@@ -45,13 +45,28 @@ final class Accesses {
         }
     }
 
-    synchronized CompletableFuture<Access> ask() {
-        // The listing never changes, since the auction's id is its hash.
+    Terms terms() {
+        return Futures.await(askTerms());
+    }
+
+    /** Has the connections prove the account, for an instruction that needs no answer. It returns at once. */
+    synchronized void identify() {
+        if (answer == null) {
+            var _ = ask();
+        }
+    }
+
+    /** The listing never changes, since the auction's id is its hash. */
+    private synchronized CompletableFuture<Terms> askTerms() {
         if (terms == null || terms.isCompletedExceptionally()) {
             terms = trader.client().reader().listing(stage.lastHeard().id()).thenApply(Terms::new);
         }
+        return terms;
+    }
+
+    synchronized CompletableFuture<Access> ask() {
         if (answer == null || (answer.isDone() && !isRemembered())) {
-            CompletableFuture<Terms> lots = terms;
+            CompletableFuture<Terms> lots = askTerms();
             askedNs = System.nanoTime();
             answer = CompletableFuture.supplyAsync(() -> Access.ask(trader, stage, lots), Thread::startVirtualThread);
         }

@@ -1,7 +1,6 @@
 package gavel.client.trader;
 
 import gavel.client.Fate;
-import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -12,14 +11,8 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.RevealedRow;
 import gavel.wire.Digest;
-import gavel.wire.Domain;
-import gavel.wire.MalformedException;
 import gavel.wire.MerkleTree;
 import gavel.wire.Tag;
-import gavel.wire.Wire;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +30,7 @@ import org.jspecify.annotations.Nullable;
  * all and never touched again, so a crash leaves nothing to repair. Any number of threads and processes may share it.
  */
 public final class BidStore {
-    private static final int VERSION = 2;
-    private static final String SUFFIX = ".bids";
-    private static final Domain CHECKSUM = new Domain("bid-store");
-
-    /** A file's content. Anything that changes {@link Change} needs a new version. Version 1 has no {@link Found}. */
+    /** A file's content. Anything that changes {@link Change} needs a new version. Version 1 has notes up to {@link Resent}, and 2 up to {@link Found}. */
     public record Stored(int version, Digest checksum, byte[] change) {}
 
     /** Receipts from one batch share its certificate. */
@@ -97,7 +85,7 @@ public final class BidStore {
     @Tag(4)
     public record Excluded(Digest slot) implements Note {}
 
-    /** It is being sent again, so its refusal no longer says anything. */
+    /** It is being sent, so its refusal or its being {@link Held} no longer says anything. */
     @Tag(5)
     public record Resent(Digest slot) implements Note {}
 
@@ -111,18 +99,38 @@ public final class BidStore {
         }
     }
 
-    private final Path folder;
+    /** A change was given then, by this machine's clock. Another copy's may be in its way until it is {@link Checked}. */
+    @Tag(7)
+    public record Given(Digest slot, long atNs) implements Note {}
+
+    /** Its rank among the changes of other copies is settled, so it is never sealed again. */
+    @Tag(8)
+    public record Checked(Digest slot) implements Note {}
+
+    /**
+     * A new bid that was stored before a quorum could say whether another copy has placed it. It is not sent until then.
+     *
+     * @param forced the trader allowed it from an old copy
+     */
+    @Tag(9)
+    public record Held(Digest slot, boolean forced) implements Note {}
+
+    /** A quorum was compared with after the auction had ended, so the store lacks nothing. The slot is zero. */
+    @Tag(10)
+    public record Complete(Digest slot) implements Note {}
+
+    private final StoreFiles files;
     private final FolderLock lock;
     private final Map<Digest, Sealed> sealed = new LinkedHashMap<>();
     private final Set<Digest> found = new HashSet<>();
     private final Map<Digest, Receipt> receipts = new HashMap<>();
     private final Map<Digest, Note> verdicts = new HashMap<>();
-    private final Set<VerifyingKey> compared = new HashSet<>();
+    private final Map<Digest, Given> unchecked = new HashMap<>();
+    private final Map<Digest, Held> held = new LinkedHashMap<>();
     private final Turns turns = new Turns(this::transact);
     private @Nullable Families families;
-    private int files;
     private long changes;
-    private boolean whole;
+    private boolean complete;
     private long caughtUpHold = -1;
 
     // What this transaction has changed. It becomes one file before any caller goes on.
@@ -132,7 +140,7 @@ public final class BidStore {
     private final List<Note> unwrittenNotes = new ArrayList<>();
 
     BidStore(Path folder) {
-        this.folder = folder;
+        this.files = new StoreFiles(folder);
         this.lock = FolderLock.of(DurableFiles.parent(folder));
     }
 
@@ -167,7 +175,7 @@ public final class BidStore {
                 work.run();
                 write();
                 written = true;
-                return files;
+                return changes;
             } finally {
                 unwrittenEntries.clear();
                 unwrittenCertificates.clear();
@@ -187,31 +195,15 @@ public final class BidStore {
         found.clear();
         receipts.clear();
         verdicts.clear();
-        compared.clear();
+        unchecked.clear();
+        held.clear();
+        complete = false;
         families = null;
-        files = 0;
-        whole = false;
+        files.rewind();
     }
 
-    /** Refuses a store with a gap, as an unfinished copy leaves, and one that was put back under a running desk. */
     private void catchUp() {
-        if (files > 0 && !Files.exists(file(files))) {
-            throw missing(file(files));
-        }
-        List<Path> unread = IntStream.iterate(files + 1, number -> Files.exists(file(number)), number -> number + 1)
-                .mapToObj(this::file)
-                .toList();
-        unread.parallelStream().map(BidStore::read).toList().forEach(this::apply);
-        if (!whole) {
-            if (NumberedFiles.in(folder, "", SUFFIX).size() > files) {
-                throw missing(nextFile());
-            }
-            whole = true;
-        }
-    }
-
-    private static MalformedException missing(Path file) {
-        return new MalformedException(file + " is missing: without it, bids could be placed twice");
+        files.unread().forEach(this::apply);
     }
 
     /** In the order sealed or found. */
@@ -267,25 +259,96 @@ public final class BidStore {
         return verdicts.get(entry.slot()) instanceof Refused refused ? Optional.of(refused.reason()) : Optional.empty();
     }
 
-    /** This must come before their first sending. */
-    void add(List<Sealed> entries) {
-        unwrittenEntries.addAll(entries);
-        entries.forEach(this::apply);
+    /** Whether it is a change that may yet have to be sealed again, with a higher revision than another copy's. */
+    boolean isUnchecked(Sealed entry) {
+        return unchecked.containsKey(entry.slot());
     }
 
-    /** Takes what a quorum has beyond an earlier state of this store, and returns those entries that it still lacked. */
-    List<Sealed> compared(VerifyingKey key, List<Found> entries) {
+    /** When a change that {@link #isUnchecked} was given. */
+    Optional<Long> givenNs(Sealed change) {
+        return Optional.ofNullable(unchecked.get(change.slot())).map(Given::atNs);
+    }
+
+    /** Whether it lacks its receipt, or the comparison that confirms a change. */
+    boolean isUnconfirmed(Sealed entry) {
+        return verdict(entry).isEmpty() && (receipt(entry).isEmpty() || isUnchecked(entry));
+    }
+
+    boolean isHeld(Sealed entry) {
+        return held.containsKey(entry.slot());
+    }
+
+    List<Sealed> held() {
+        return held.keySet().stream().map(sealed::get).toList();
+    }
+
+    /** Whether it is held, and entries found since would have stopped it. */
+    boolean mayDouble(Sealed bid) {
+        Held hold = held.get(bid.slot());
+        if (hold == null) {
+            return false;
+        }
+        return hold.forced()
+                ? families().onLot(bid.wish().lot()).stream()
+                        .dropWhile(entry -> !entry.equals(bid))
+                        .anyMatch(this::isFound)
+                : !found.isEmpty();
+    }
+
+    boolean isComplete() {
+        return complete;
+    }
+
+    /** This must come before their first sending. A replacement counts without its original, so it is held if that is. */
+    void add(List<Sealed> entries, long nowNs) {
+        for (Sealed entry : entries) {
+            unwrittenEntries.add(entry);
+            apply(entry);
+            if (entry.original().isPresent()) {
+                add(new Given(entry.slot(), nowNs));
+                Held hold = held.get(entry.original().get());
+                if (hold != null && !entry.isWithdrawal()) {
+                    add(new Held(entry.slot(), hold.forced()));
+                }
+            }
+        }
+    }
+
+    void hold(List<Sealed> bids, boolean forced) {
+        bids.forEach(bid -> add(new Held(bid.slot(), forced)));
+    }
+
+    void release(List<Sealed> bids) {
+        bids.stream().filter(this::isHeld).forEach(bid -> add(new Resent(bid.slot())));
+    }
+
+    /** Confirms and returns those with a receipt that nothing is in the way of. A whole comparison must have followed them. */
+    List<Sealed> check(List<Sealed> given) {
+        List<Sealed> confirmed = given.stream()
+                .filter(change -> isUnchecked(change)
+                        && receipt(change).isPresent()
+                        && families().of(change).prevails(change))
+                .toList();
+        confirmed.forEach(change -> add(new Checked(change.slot())));
+        return confirmed;
+    }
+
+    /** For a change that the trader has since overridden from another copy. */
+    void giveUp(Sealed change) {
+        add(new Checked(change.slot()));
+    }
+
+    /** Takes what validators have beyond an earlier state of this store, and returns those entries that it still lacked. */
+    List<Sealed> found(List<Found> entries) {
         List<Found> unknown = entries.stream()
                 .filter(entry -> !sealed.containsKey(entry.slot()))
                 .toList();
         unknown.forEach(this::add);
-        compared.add(key);
         return unknown.stream().map(Found::asSealed).toList();
     }
 
-    /** Whether {@link #compared} was called for this key since this store was opened. */
-    boolean wasCompared(VerifyingKey key) {
-        return compared.contains(key);
+    void complete() {
+        add(new Complete(Digest.ZERO));
     }
 
     /** Returns those that have no receipt, and forgets their refusals: from now on they hold funds again. */
@@ -300,7 +363,7 @@ public final class BidStore {
             for (int i = 0; i < entries.size(); i++) {
                 note(entries.get(i).slot(), fates.get(i));
             }
-            return files;
+            return changes;
         });
     }
 
@@ -330,34 +393,11 @@ public final class BidStore {
 
     private void write() {
         if (!unwrittenEntries.isEmpty() || !unwrittenNotes.isEmpty()) {
-            byte[] bytes = Wire.encode(new Change(unwrittenEntries, unwrittenCertificates, unwrittenNotes));
-            DurableFiles.createSecret(
-                    nextFile(), Wire.encode(new Stored(VERSION, CHECKSUM.hashRaw(bytes, 0, bytes.length), bytes)));
-            files++;
-        }
-    }
-
-    private static Change read(Path file) {
-        try {
-            Stored stored = Wire.decode(Stored.class, Files.readAllBytes(file));
-            if (stored.version() < 1 || stored.version() > VERSION) {
-                throw new MalformedException(
-                        "it has format version " + stored.version() + ", and this release reads up to " + VERSION);
-            }
-            if (!CHECKSUM.hashRaw(stored.change(), 0, stored.change().length).equals(stored.checksum())) {
-                throw new MalformedException("it is damaged");
-            }
-            return Wire.decode(Change.class, stored.change());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } catch (MalformedException e) {
-            throw new MalformedException(
-                    file + " cannot be read (" + e.getMessage() + "): without it, bids could be placed twice", e);
+            files.append(new Change(unwrittenEntries, unwrittenCertificates, unwrittenNotes));
         }
     }
 
     private void apply(Change change) {
-        files++;
         change.sealed().forEach(this::apply);
         change.notes().forEach(note -> apply(note, change.certificates()));
     }
@@ -380,9 +420,20 @@ public final class BidStore {
         switch (note) {
             case Received(Digest slot, int certificate, MerkleTree.Path path) -> {
                 receipts.put(slot, new Receipt(certificates.get(certificate), path));
+                held.remove(slot);
                 forgetRefusal(slot);
             }
-            case Resent(Digest slot) -> forgetRefusal(slot);
+            case Resent(Digest slot) -> {
+                held.remove(slot);
+                forgetRefusal(slot);
+            }
+            case Given given -> unchecked.put(given.slot(), given);
+            case Checked(Digest slot) -> unchecked.remove(slot);
+            case Held bid -> {
+                held.put(bid.slot(), bid);
+                forgetRefusal(bid.slot());
+            }
+            case Complete _ -> complete = true;
             case Refused(Digest slot, Reason _) -> {
                 if (!receipts.containsKey(slot)) {
                     forgetRefusal(slot);
@@ -402,13 +453,5 @@ public final class BidStore {
 
     private void forgetRefusal(Digest slot) {
         verdicts.computeIfPresent(slot, (_, verdict) -> verdict instanceof Refused ? null : verdict);
-    }
-
-    private Path nextFile() {
-        return file(files + 1);
-    }
-
-    private Path file(int number) {
-        return folder.resolve(number + SUFFIX);
     }
 }

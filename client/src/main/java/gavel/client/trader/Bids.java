@@ -3,12 +3,14 @@ package gavel.client.trader;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.ClusterException;
-import gavel.client.Futures;
+import gavel.client.Times;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Sealing.Step;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.file.RowProofFile;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One account's bids in one auction. Every entry is on disk before it is sent, and every method is safe to repeat, after
@@ -30,16 +34,19 @@ public final class Bids {
      *
      * @param bids one for each wish
      * @param repeats how many had been sealed before
+     * @param doubt why the states of those may be out of date, if no quorum could say. None is then {@code ACKNOWLEDGED}
      */
-    public record Placed(List<OwnBid> bids, int repeats) {}
+    public record Placed(List<OwnBid> bids, int repeats, Optional<String> doubt) {}
 
     /**
      * A wish that has passed the checks.
      *
      * @param repeat it was sealed before, and will not be again
-     * @param beside standing bids of other amounts on its lot, ten at most. With any, it needs {@link Consent#further}
+     * @param beside other standing bids on its lot, ten at most. With any, it needs {@link Consent#further}
+     * @param besideUnknown the same for those that another copy of the folder sealed
      */
-    public record Planned(Wish wish, Money deposit, boolean repeat, List<OwnBid> beside) {}
+    public record Planned(
+            Wish wish, Money deposit, boolean repeat, List<OwnBid> beside, List<UnknownBid> besideUnknown) {}
 
     /**
      * A change that has passed the checks.
@@ -60,20 +67,23 @@ public final class Bids {
             boolean repeat) {}
 
     /**
-     * What withdrawing some bids did. One that is not {@code WITHDRAWN} may still count.
+     * What withdrawing some bids did. Each is {@code WITHDRAWN} if its withdrawal is confirmed, and may otherwise count.
      *
-     * @param unknown those that only another copy of the folder sealed
+     * @param unknown those whose amount only another copy of the folder has
      */
     public record Withdrawn(List<OwnBid> bids, List<UnknownBid> unknown) {}
 
     private final AuctionStage stage;
     private final BidStore store;
+    private final Views views;
     private final Accesses accesses;
-    private final Courier courier;
     private final Lookups lookups;
-    private final Dispatch dispatch;
-    private final Placements placements;
+    private final Comparisons comparisons;
+    private final Courier courier;
+    private final BidFinder finder;
     private final Changes changes;
+    private final Placements placements;
+    private final Postponement postponement;
 
     Bids(Trader trader, AuctionInfo auction, BidStore store) {
         Client client = trader.client();
@@ -81,13 +91,17 @@ public final class Bids {
         Bidding bidding = client.bidding(auction.id(), auction.closeNs(), shard);
         this.stage = new AuctionStage(client.reader(), auction);
         this.store = store;
+        this.views = new Views(store, stage);
         this.accesses = new Accesses(trader, stage);
-        this.courier = new Courier(store, bidding, accesses);
-        this.lookups = new Lookups(trader, stage, auction.id(), shard, store, bidding, new NextAnswer<>());
-        this.dispatch =
-                new Dispatch(trader, accesses, lookups, store, new Sealing(bidding.sealer(), auction.id(), shard));
-        this.placements = new Placements(trader, store);
-        this.changes = new Changes(trader, store, dispatch, courier);
+        this.lookups = new Lookups(trader, auction.id(), shard, store, bidding);
+        this.comparisons = new Comparisons(trader, stage, store, lookups);
+        this.courier = new Courier(store, bidding, accesses, comparisons, stage);
+        this.finder = new BidFinder(store, comparisons);
+        Dispatch dispatch =
+                new Dispatch(trader, accesses, comparisons, store, new Sealing(bidding.sealer(), auction.id(), shard));
+        this.changes = new Changes(trader, stage, store, finder, new Revisions(store), dispatch, courier, lookups);
+        this.placements = new Placements(trader, store, dispatch, courier, changes, views);
+        this.postponement = new Postponement(trader, stage, accesses, comparisons, views);
     }
 
     /**
@@ -96,27 +110,22 @@ public final class Bids {
      */
     public void getReady() {
         var _ = accesses.ask();
+        var _ = postponement.earlier();
         var _ = CompletableFuture.runAsync(
                 () -> store.locked(() -> store.families().heldCents()), Thread::startVirtualThread);
     }
 
     /** Makes every check that {@link #place} would, but reports further bids and does not refuse them. It seals nothing. */
     public List<Planned> plan(List<Wish> wishes, boolean force) {
-        Access access = accesses.current();
-        if (store.locked(() -> Placements.isGuarded(Repeats.match(store, wishes), force))) {
-            Futures.join(lookups.comparison(access.key()));
-        }
-        return store.locked(() -> {
-            List<Repeats.Match> matches = Repeats.match(store, wishes);
-            Iterator<Step> steps = placements
-                    .plan(access, matches, new Consent(force, true))
-                    .steps()
-                    .iterator();
-            return matches.stream()
-                    .map(match -> new Planned(
-                            match.wish(), steps.next().deposit(), match.stored().isPresent(), view(match.beside())))
-                    .toList();
-        });
+        List<Optional<OwnBid>> takenBack = takenBack(wishes, force);
+        Iterator<Planned> rest =
+                placements.preview(without(wishes, takenBack), force).iterator();
+        return IntStream.range(0, wishes.size())
+                .mapToObj(i -> takenBack
+                        .get(i)
+                        .map(bid -> new Planned(wishes.get(i), bid.deposit(), true, List.of(), List.of()))
+                        .orElseGet(rest::next))
+                .toList();
     }
 
     /** Places each wish once, with no consent to further bids. */
@@ -124,13 +133,29 @@ public final class Bids {
         return place(wishes, new Consent(force, false), progress);
     }
 
-    /** Places each wish once. If any has a mistake, none is sent. */
+    /**
+     * Places each wish once. If any has a mistake, none is sent. One that was withdrawn or replaced stays so, also if that
+     * was before a postponement.
+     */
     public Placed place(List<Wish> wishes, Consent consent, Progress progress) {
-        Dispatch.Ready ready = dispatch.store(
-                access -> placements.plan(access, Repeats.match(store, wishes), consent), placements::decisive);
-        courier.deliver(ready.due(), progress);
-        return new Placed(view(ready.entries()), (int)
-                ready.steps().stream().filter(Sealing.Repeat.class::isInstance).count());
+        List<Optional<OwnBid>> takenBack = takenBack(wishes, consent.force());
+        Placed placed = placements.place(without(wishes, takenBack), consent, progress);
+        Iterator<OwnBid> rest = placed.bids().iterator();
+        return new Placed(
+                takenBack.stream().map(bid -> bid.orElseGet(rest::next)).toList(),
+                placed.repeats() + wishes.size() - placed.bids().size(),
+                placed.doubt());
+    }
+
+    /**
+     * What to place here after a postponement: the trader's last word on each bid in the latest cancelled listing that has
+     * any of the account's. It seals nothing. Without {@link Consent#force}, a quorum must show that the folder lacks nothing.
+     *
+     * @param from a cancelled auction's name or id, or else those of this one's name since it was last held
+     * @return empty if the account had no bid there
+     */
+    public Optional<CarryOver> carryOver(Optional<String> from, Consent consent) {
+        return postponement.carryOver(from, consent);
     }
 
     /**
@@ -146,20 +171,23 @@ public final class Bids {
 
     /** Replaces many bids, and returns the new ones. If any has a mistake, none is sent. */
     public List<OwnBid> replace(List<Repricing> repricings, boolean force, Progress progress) {
-        return view(changes.replace(repricings, force, progress));
+        Changes.Made made = changes.replace(repricings, force, progress);
+        return store.locked(() -> made.changes().stream()
+                .map(bid -> views.answer(bid, made.comparison().isWhole()))
+                .toList());
     }
 
     /** Makes every check that {@link #replace} would. It seals nothing. */
     public List<PlannedChange> planReplacing(List<Repricing> repricings, boolean force) {
-        List<Sealed> bids = changes.find(repricings.stream().map(Repricing::bid).toList());
-        Access access = accesses.current();
-        return store.locked(() -> planned(bids, changes.replacements(access, bids, repricings, force)));
+        List<Sealed> bids = findToPlan(repricings.stream().map(Repricing::bid).toList(), Family::isWithdrawn);
+        List<Step> steps = changes.previewReplacing(bids, repricings, force);
+        return store.locked(() -> planned(bids, steps));
     }
 
     /** The same for {@link #withdraw}. */
     public List<PlannedChange> planWithdrawing(List<BidName> names) {
-        List<Sealed> bids = changes.find(names);
-        return store.locked(() -> planned(bids, changes.withdrawals(bids)));
+        List<Sealed> bids = findToPlan(names, _ -> false);
+        return store.locked(() -> planned(bids, changes.revisions().withdrawals(bids)));
     }
 
     /** Withdraws many bids. If any name has a mistake, nothing is sent. */
@@ -167,9 +195,10 @@ public final class Bids {
         return withdrawn(changes.withdraw(names, progress));
     }
 
-    /** Withdraws a bid, and with it every replacement that may reach a validator. Throws if it gets no receipt. */
+    /** Withdraws a bid, and with it every replacement that may reach a validator. Throws unless that is confirmed. */
     public Withdrawn withdraw(BidName name) {
-        Sealed withdrawal = changes.withdraw(List.of(name), Progress.NONE).getFirst();
+        Changes.Made made = changes.withdraw(List.of(name), Progress.NONE);
+        Sealed withdrawal = made.changes().getFirst();
         return store.locked(() -> {
             if (store.receipt(withdrawal).isEmpty()) {
                 throw store.refusal(withdrawal)
@@ -177,92 +206,185 @@ public final class Bids {
                                 new ClusterException(true, "the withdrawal was refused: " + reason.explanation()))
                         .orElseGet(() -> new ClusterException(false, "the withdrawal has no receipt yet: try again"));
             }
-            return withdrawn(List.of(withdrawal));
+            made.comparison().require();
+            return withdrawn(made);
         });
     }
 
     /** The same for a bid that this folder sealed. */
     public OwnBid withdraw(String which) {
-        if (store.locked(() -> store.families().find(which).latestOwnBid().isEmpty())) {
+        Sealed bid = finder.find(List.of(BidName.of(which)), _ -> false).getFirst();
+        if (store.locked(() -> store.families().of(bid).latestOwnBid().isEmpty())) {
             throw new IllegalArgumentException(
                     "this bid was sealed in another copy of the folder: withdraw it by a BidName");
         }
         return withdraw(BidName.of(which)).bids().getFirst();
     }
 
-    /** Sends again the latest instruction for each bid, if it has neither a receipt nor a refusal. It seals nothing. */
-    public void resend(Progress progress) {
-        courier.deliver(
-                store.locked(() -> store.families().all().stream()
-                        .flatMap(Family::unfinished)
-                        .toList()),
-                progress);
+    /** Whether {@link #resend} has anything to do. It asks nothing. */
+    public boolean hasUnfinished() {
+        return store.locked(
+                () -> !unfinished().isEmpty() || !changes.stuck(store.entries()).isEmpty());
     }
 
     /**
-     * Every bid that this folder sealed, in that order. It first asks the cluster for the auction's stage, the fate of
-     * the bids, and any entries that the folder lacks. It sends nothing.
+     * Finishes the latest instruction for each bid, if it is neither confirmed nor refused. A change is sealed again if
+     * another copy of the folder had made one before it. Once bidding has closed, it only asks as {@link #refresh} does.
+     */
+    public void resend(Progress progress) {
+        if (!hasUnfinished()) {
+            return;
+        }
+        AuctionInfo auction = Times.nowNs() < stage.lastHeard().closeNs() ? stage.lastHeard() : stage.update();
+        if (auction.stage() != Stage.OPEN) {
+            var _ = refresh(progress);
+            return;
+        }
+        Courier.Load load = store.locked(() -> Courier.Load.of(store, unfinished(), comparisons.next()));
+        var _ = courier.deliver(load, () -> false, progress);
+        changes.overrule(store.locked(store::entries), progress);
+    }
+
+    /**
+     * Every bid that this folder sealed, in that order. It first asks the cluster for the auction's stage, any entries that
+     * the folder lacks, and the fate of the bids, and throws if one of those fails. It sends nothing.
      */
     public List<OwnBid> refresh(Progress progress) {
         AuctionInfo auction = stage.update();
+        List<Sealed> given = store.locked(store::entries);
+        Comparisons.Outcome outcome = comparisons.now();
         lookups.fates(auction, progress);
-        lookups.unknownEntries();
-        if (auction.stage() == Stage.SETTLED) {
-            lookups.fates(auction, Progress.NONE);
-        }
+        outcome.require();
+        var _ = store.locked(() -> store.check(given));
         return stored();
     }
 
     /** The same as the store has them, without the cluster. */
     public List<OwnBid> stored() {
-        return view(store::isOwnBid);
+        return views.where(store::isOwnBid);
     }
 
     /** The bids that another copy of the folder sealed, as far as the cluster has told of them. It asks nothing. */
     public List<UnknownBid> unknownBids() {
-        return view(entry -> store.isFound(entry) && !entry.isWithdrawal()).stream()
+        return views.where(entry -> store.isFound(entry) && !entry.isWithdrawal()).stream()
                 .map(UnknownBid::of)
                 .toList();
     }
 
-    /** This folder's bids that were meant to stand, in the order sealed, to place again after a postponement. */
+    /** This folder's bids that were meant to stand, in the order sealed. It asks nothing: {@link #carryOver} does. */
     public List<Wish> standing() {
-        return store.locked(() -> store.entries().stream()
-                .filter(bid ->
-                        store.isOwnBid(bid) && store.families().of(bid).meant().equals(Optional.of(bid)))
-                .map(Sealed::wish)
+        return LastWords.in(views, 0).stream()
+                .filter(word -> word.kind() == LastWords.Kind.STANDS)
+                .map(word -> word.wish().orElseThrow())
                 .map(wish -> Wish.of(wish.lot(), wish.amount(), wish.deposit(), wish.reference()))
-                .toList());
+                .toList();
     }
 
-    /** The receipt of a bid's latest change: the bid, its replacement or its withdrawal. A slot names its own. */
-    public ReceiptFile receipt(String which) {
+    /**
+     * The receipt of a bid's latest change: the bid, its replacement or its withdrawal. A slot names its own. If that was
+     * lost, then after the settlement it is the proof of its row.
+     */
+    public Evidence evidence(String which) {
+        Optional<Evidence> bySlot =
+                store.locked(() -> store.families().bySlot(which).findFirst().flatMap(this::evidence));
+        if (bySlot.isPresent()) {
+            return bySlot.get();
+        }
+        comparisons.now().require();
+        Supplier<Sealed> named = () -> store.families()
+                .bySlot(which)
+                .findFirst()
+                .orElseGet(() -> store.families().find(which).decisive());
+        if (store.locked(() -> evidence(named.get())).isEmpty()) {
+            lookups.fates(stage.update(), Progress.NONE);
+        }
         return store.locked(() -> {
-            Sealed entry = store.families()
-                    .bySlot(which)
-                    .findFirst()
-                    .orElseGet(() -> store.families().find(which).confirmed());
-            return new ReceiptFile(
-                    entry.slot(),
-                    store.receipt(entry)
-                            .orElseThrow(() -> new IllegalArgumentException("there is no receipt: the bid is "
-                                    + view(entry).describe())));
+            Sealed entry = named.get();
+            return evidence(entry).orElseThrow(() -> {
+                String problem = "there is no receipt for slot %s, which is %s"
+                        .formatted(entry.slot(), views.of(entry).describe());
+                return store.isDoubtful(entry) && !stage.lastHeard().hasEnded()
+                        ? new ClusterException(false, problem + ". Name an earlier slot for its receipt")
+                        : new IllegalArgumentException(problem);
+            });
         });
+    }
+
+    /** The same, but it throws if the receipt was lost. */
+    public ReceiptFile receipt(String which) {
+        if (evidence(which) instanceof ReceiptFile receipt) {
+            return receipt;
+        }
+        throw new IllegalArgumentException("the receipt was lost, and the proof of the row serves in its place");
     }
 
     void hear(AuctionInfo auction) {
         stage.hear(auction);
     }
 
-    private Withdrawn withdrawn(List<Sealed> withdrawals) {
+    Views views() {
+        return views;
+    }
+
+    Comparisons comparisons() {
+        return comparisons;
+    }
+
+    private Optional<Evidence> evidence(Sealed entry) {
+        return store.receipt(entry)
+                .<Evidence>map(receipt -> new ReceiptFile(entry.slot(), receipt))
+                .or(() -> store.verdict(entry).orElse(null) instanceof BidStore.Revealed revealed
+                        ? revealed.proof().map(proof -> new RowProofFile(entry.slot(), proof))
+                        : Optional.empty());
+    }
+
+    /** A held bid that has proved to be a possible double waits for the trader. */
+    private List<Sealed> unfinished() {
+        return store.families().all().stream()
+                .flatMap(Family::unfinished)
+                .filter(entry -> !store.mayDouble(entry))
+                .toList();
+    }
+
+    private List<Optional<OwnBid>> takenBack(List<Wish> wishes, boolean force) {
+        AuctionStage.requireOpen(stage.lastHeard());
+        var _ = accesses.ask();
+        return postponement.takenBack(wishes, force);
+    }
+
+    private static List<Wish> without(List<Wish> wishes, List<Optional<OwnBid>> takenBack) {
+        return IntStream.range(0, wishes.size())
+                .filter(i -> takenBack.get(i).isEmpty())
+                .mapToObj(wishes::get)
+                .toList();
+    }
+
+    /** A preview shows what stands as far as it can be known at once. The change itself is compared again. */
+    private List<Sealed> findToPlan(List<BidName> names, Predicate<Family> isGone) {
+        AuctionStage.requireOpen(stage.lastHeard());
+        var _ = comparisons.briefly(comparisons.next());
+        return finder.find(names, isGone);
+    }
+
+    /** Goes by each withdrawal itself, since the folder's own bid may have been overridden whatever came of that. */
+    private Withdrawn withdrawn(Changes.Made made) {
         return store.locked(() -> {
             Withdrawn all = new Withdrawn(new ArrayList<>(), new ArrayList<>());
-            for (Sealed withdrawal : withdrawals) {
+            for (Sealed withdrawal : made.changes()) {
                 Family family = store.families().of(withdrawal);
-                family.latestOwnBid()
-                        .ifPresentOrElse(
-                                bid -> all.bids().add(view(bid)),
-                                () -> all.unknown().add(UnknownBid.of(view(family.latestBid()))));
+                boolean done = made.comparison().isWhole()
+                        && store.receipt(withdrawal).isPresent()
+                        && !store.isUnchecked(withdrawal);
+                Sealed bid = family.latestOwnBid().filter(_ -> done).orElse(family.latestBid());
+                OwnBid view = views.of(bid);
+                if (done || store.refusal(withdrawal).isEmpty()) {
+                    view = view.as(done ? OwnBid.State.WITHDRAWN : OwnBid.State.UNCONFIRMED);
+                }
+                if (store.isOwnBid(bid)) {
+                    all.bids().add(view);
+                } else {
+                    all.unknown().add(UnknownBid.of(view));
+                }
             }
             return all;
         });
@@ -285,17 +407,5 @@ public final class Bids {
                             step instanceof Sealing.Repeat);
                 })
                 .toList();
-    }
-
-    private List<OwnBid> view(Predicate<Sealed> test) {
-        return store.locked(() -> view(store.entries().stream().filter(test).toList()));
-    }
-
-    private List<OwnBid> view(List<Sealed> bids) {
-        return store.locked(() -> bids.stream().map(this::view).toList());
-    }
-
-    private OwnBid view(Sealed bid) {
-        return OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED);
     }
 }

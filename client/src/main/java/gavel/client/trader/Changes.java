@@ -2,196 +2,201 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Comparisons.Outcome;
+import gavel.client.trader.Revisions.FundsNeeded;
 import gavel.client.trader.Sealing.Step;
+import gavel.protocol.lane.Receipt;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Replaces and withdraws bids so that the trader's latest instruction stands. Hold no lock, but for the plans. */
-record Changes(Trader trader, BidStore store, Dispatch dispatch, Courier courier) {
-    /** An entry of each named bid, which goes on naming it whatever the store learns. */
-    List<Sealed> find(List<BidName> names) {
-        return store.locked(() -> {
-            List<List<Family>> named =
-                    names.stream().map(store.families()::named).toList();
-            Set<Family> singledOut = new HashSet<>();
-            for (int i = 0; i < names.size(); i++) {
-                if (!names.get(i).isOnlyLot()) {
-                    singledOut.addAll(named.get(i));
-                }
-            }
-            List<String> mistakes = new ArrayList<>();
-            Map<Family, BidName> taken = new HashMap<>();
-            List<Sealed> bids = new ArrayList<>();
-            for (int i = 0; i < names.size(); i++) {
-                BidName name = names.get(i);
-                List<Family> fitting = named.get(i);
-                if (name.isOnlyLot() && fitting.size() > 1 && !singledOut.containsAll(fitting)) {
-                    // A file of bids may have given a reference to all on this lot but one.
-                    fitting = fitting.stream()
-                            .filter(family -> !singledOut.contains(family))
-                            .toList();
-                }
-                try {
-                    Family family = Families.only(name, fitting);
-                    BidName earlier = taken.putIfAbsent(family, name);
-                    if (earlier != null) {
-                        mistakes.add(name.mistake("the bid with %s is named twice%s: keep one"
-                                .formatted(
-                                        name.describe(),
-                                        earlier.row()
-                                                .map(row -> ", first in row " + row)
-                                                .orElse(""))));
-                    }
-                    bids.add(family.last());
-                } catch (IllegalArgumentException e) {
-                    mistakes.add(name.mistake(String.valueOf(e.getMessage())));
-                }
-            }
-            Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
-            return bids;
-        });
+/**
+ * Replaces and withdraws bids so that the trader's latest instruction stands. Hold no lock.
+ *
+ * <p>A change is sent at once, since asking first would delay it, and stop it while the quorum is lost. An old copy of the
+ * folder may choose too low a revision, so the folder is compared with the cluster meanwhile, and the change is sealed
+ * again if need be. It is confirmed only once it has both a receipt and a whole comparison.
+ */
+record Changes(
+        Trader trader,
+        AuctionStage stage,
+        BidStore store,
+        BidFinder finder,
+        Revisions revisions,
+        Dispatch dispatch,
+        Courier courier,
+        Lookups lookups) {
+    /** @param changes one for each bid, whatever came of it */
+    record Made(List<Sealed> changes, Outcome comparison) {}
+
+    Made replace(List<Repricing> repricings, boolean force, Progress progress) {
+        List<BidName> names = repricings.stream().map(Repricing::bid).toList();
+        List<Sealed> bids = finder.find(names, Family::isWithdrawn);
+        return change(names, bids, () -> replacing(bids, repricings, force), progress);
     }
 
-    /** Returns each one's replacement, whatever came of it. */
-    List<Sealed> replace(List<Repricing> repricings, boolean force, Progress progress) {
-        List<Sealed> bids = find(repricings.stream().map(Repricing::bid).toList());
-        return change(bids, access -> replacements(access, bids, repricings, force), progress);
-    }
-
-    /** Returns each one's withdrawal, whatever came of it. */
-    List<Sealed> withdraw(List<BidName> names, Progress progress) {
-        List<Sealed> bids = find(names);
-        return change(bids, _ -> withdrawals(bids), progress);
-    }
-
-    /** One step for each bid. It throws {@link Mistakes}. */
-    List<Step> replacements(Access access, List<Sealed> bids, List<Repricing> repricings, boolean force) {
-        List<String> mistakes = new ArrayList<>();
-        List<Step> steps = new ArrayList<>();
-        // Replacements arrive in any order, so one that lowers its deposit cannot pay for one that raises it.
-        List<Long> raisesCents = new ArrayList<>();
-        for (int i = 0; i < bids.size(); i++) {
-            Family family = store.families().of(bids.get(i));
-            Repricing repricing = repricings.get(i);
-            Sealed old = family.latestBid();
-            Sealed last = family.last();
-            if (family.confirmed().isWithdrawal()) {
-                mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
-            } else if (store.isOwnBid(last)
-                    && family.lastPrevails()
-                    && last.wish().amount().equals(repricing.amount())
-                    && last.deposit().equals(repricing.deposit().orElse(old.deposit()))) {
-                steps.add(new Sealing.Repeat(last));
-                raisesCents.add(Math.max(0, last.deposit().cents() - family.heldCents()));
-            } else {
-                Wish wish = new Wish(
-                        old.wish().lot(),
-                        repricing.amount(),
-                        repricing.deposit().or(old.wish()::deposit),
-                        family.latestOwnBid().orElse(old).wish().reference(),
-                        repricing.bid().row());
-                access.terms()
-                        .check(wish, Optional.of(old.deposit()), Optional.of(family.nextChange()), force, mistakes)
-                        .ifPresent(bid -> {
-                            steps.add(bid);
-                            raisesCents.add(Math.max(0, bid.deposit().cents() - family.heldCents()));
-                        });
-            }
-        }
-        if (raisesCents.stream().anyMatch(cents -> cents > 0)) {
-            Terms.checkFunds(raisesCents, access.freeCents(trader, store), mistakes);
-        }
-        Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
-        return steps;
-    }
-
-    /** One step for each bid. */
-    List<Step> withdrawals(List<Sealed> bids) {
-        return bids.stream()
-                .map(store.families()::of)
-                .<Step>map(family -> isWithdrawal(family.last()) && family.lastPrevails()
-                        ? new Sealing.Repeat(family.last())
-                        : new Sealing.Withdrawal(family.latestBid(), family.nextChange()))
-                .toList();
-    }
-
-    /** Another copy's withdrawal is relied on only with its receipt. */
-    private boolean isWithdrawal(Sealed entry) {
-        return entry.isWithdrawal() && !(store.isFound(entry) && store.isDoubtful(entry));
-    }
-
-    /** What else must arrive for the family's last change to stand alone. Only folders of older releases lead to any. */
-    private Stream<Step> tidying(Family family) {
-        Stream<Step> sidelines = family.sidelines().stream()
-                .map(entry -> isWithdrawal(entry)
-                        ? new Sealing.Repeat(entry)
-                        : new Sealing.Withdrawal(family.latestBid(), Family.after(entry)));
-        return family.last().revision() > 0 || !family.last().isWithdrawal()
-                ? sidelines
-                : Stream.concat(
-                        sidelines, family.ends().filter(Sealed::isWithdrawal).map(Sealing.Repeat::new));
+    Made withdraw(List<BidName> names, Progress progress) {
+        List<Sealed> bids = finder.find(names, _ -> false);
+        return change(names, bids, () -> withdrawing(bids), progress);
     }
 
     /**
-     * Sends a change to each bid. An old copy of the folder may have chosen too low a revision, so if the cluster shows
-     * meanwhile that it has, it sends another. Asking first would delay every change, and stop it while the quorum is lost.
+     * Seals again this folder's unconfirmed changes to these bids, where another copy's earlier ones are in their way.
+     * A backup may hold a change that the trader has since overridden from the other copy, and that one is given up.
      */
-    private List<Sealed> change(List<Sealed> bids, Function<Access, List<Step>> instruction, Progress progress) {
-        Function<Access, Dispatch.Plan> planner = access -> new Dispatch.Plan(
-                Stream.concat(
-                                instruction.apply(access).stream(),
-                                bids.stream().map(store.families()::of).flatMap(this::tidying))
-                        .toList(),
-                Dispatch.Guard.AFTER_SENDING);
-        Dispatch.Ready ready = dispatch.store(planner, Stream::of);
-        while (!send(ready, bids.size(), progress)) {
-            try {
-                ready = dispatch.store(planner, Stream::of);
-            } catch (Mistakes e) {
-                // Their own words would say that nothing was sent.
-                throw new ClusterException(
-                        true,
-                        "what was sent may not all stand, since another copy of the folder had made changes too ("
-                                + e.all().getFirst() + "): put that right, and give the command again");
-            }
+    void overrule(List<Sealed> bids, Progress progress) {
+        List<Sealed> stuck = store.locked(() -> stuck(bids));
+        if (stuck.isEmpty()) {
+            return;
         }
-        return ready.entries().subList(0, bids.size());
+        lookups.receiptsIfAny(store.locked(() -> stuck.stream()
+                .flatMap(change -> store.families().of(change).rivals(change).stream())
+                .filter(store::isDoubtful)
+                .toList()));
+        long aheadNs = Futures.await(trader.client().reader().clockNs()) - Times.nowNs();
+        List<Sealed> latest = store.locked(() -> givenLast(stuck(stuck), aheadNs));
+        List<Sealed> withdrawals = latest.stream().filter(Sealed::isWithdrawal).toList();
+        var _ = change(List.of(), withdrawals, () -> withdrawing(withdrawals), progress);
+        List<Sealed> prices =
+                latest.stream().filter(change -> !change.isWithdrawal()).toList();
+        List<Repricing> repricings = prices.stream()
+                .map(change -> new Repricing(
+                        BidName.of(change.slot().toString()),
+                        change.wish().amount(),
+                        change.wish().deposit()))
+                .toList();
+        var _ = change(List.of(), prices, () -> afterSending(() -> replacing(prices, repricings, true)), progress);
     }
 
-    /** Returns whether there is no more to do. The first {@code count} entries are the changes that were asked for. */
-    private boolean send(Dispatch.Ready ready, int count, Progress progress) {
-        if (courier.deliver(ready.due(), progress) == 0
-                && ready.due().size() == ready.entries().size()) {
-            return true;
-        }
-        Futures.join(ready.compared());
-        return store.locked(() -> isFinished(ready.entries(), ready.entries().subList(0, count)));
+    /** The folder's unconfirmed changes to these bids that a receipt alone would not make stand. Hold the lock. */
+    List<Sealed> stuck(List<Sealed> bids) {
+        return bids.stream()
+                .map(store.families()::of)
+                .distinct()
+                .flatMap(family -> family.lastUnchecked().stream())
+                .filter(change -> !store.isHeld(change) && revisions.fallsShort(change))
+                .toList();
     }
 
-    private boolean isFinished(List<Sealed> sent, List<Sealed> changes) {
+    /**
+     * Those that were given after all their rivals had receipts. A rival with none yet leaves the question open.
+     *
+     * @param aheadNs how far the validators' clocks are ahead of this machine's
+     */
+    private List<Sealed> givenLast(List<Sealed> changes, long aheadNs) {
+        List<Sealed> latest = new ArrayList<>();
         for (Sealed change : changes) {
-            Family family = store.families().of(change);
-            Sealed last = family.last();
-            if (store.receipt(change).isPresent()
-                    && ((!last.equals(change) && store.isFound(last))
-                            || !family.lastPrevails()
-                            || family.sidelines().stream().anyMatch(entry -> !isWithdrawal(entry)))) {
-                return false;
+            long givenNs = store.givenNs(change).orElseThrow() + aheadNs;
+            List<Optional<Receipt>> receipts = store.families().of(change).rivals(change).stream()
+                    .map(store::receipt)
+                    .toList();
+            if (receipts.stream()
+                    .flatMap(Optional::stream)
+                    .anyMatch(it -> it.rank().stampNs() > givenNs)) {
+                store.giveUp(change);
+            } else if (receipts.stream().allMatch(Optional::isPresent)) {
+                latest.add(change);
             }
+        }
+        return latest;
+    }
+
+    private Dispatch.Ready withdrawing(List<Sealed> bids) {
+        return dispatch.store(
+                dispatch.comparisons().keyOf(bids.getFirst()), () -> plan(bids, revisions.withdrawals(bids)));
+    }
+
+    /** Only the account's present key may ask for its funds, so it is not asked unless a deposit rises. */
+    private Dispatch.Ready replacing(List<Sealed> bids, List<Repricing> repricings, boolean force) {
+        Terms terms = dispatch.accesses().terms();
+        try {
+            return dispatch.store(
+                    dispatch.comparisons().keyOf(bids.getFirst()),
+                    () -> plan(bids, revisions.replacements(terms, OptionalLong.empty(), bids, repricings, force)));
+        } catch (FundsNeeded _) {
+            return dispatch.store(
+                    access -> {
+                        OptionalLong freeCents = OptionalLong.of(access.freeCents(trader, store));
+                        return plan(bids, revisions.replacements(terms, freeCents, bids, repricings, force));
+                    },
+                    Stream::of);
+        }
+    }
+
+    /** What {@link #replace} would seal for these bids. */
+    List<Step> previewReplacing(List<Sealed> bids, List<Repricing> repricings, boolean force) {
+        Terms terms = dispatch.accesses().terms();
+        try {
+            return store.locked(() -> revisions.replacements(terms, OptionalLong.empty(), bids, repricings, force));
+        } catch (FundsNeeded _) {
+            Access access = dispatch.accesses().current();
+            return store.locked(() -> revisions.replacements(
+                    terms, OptionalLong.of(access.freeCents(trader, store)), bids, repricings, force));
+        }
+    }
+
+    private Dispatch.Plan plan(List<Sealed> bids, List<Step> steps) {
+        return new Dispatch.Plan(
+                Stream.concat(steps.stream(), bids.stream().flatMap(revisions::tidying))
+                        .toList(),
+                List.of(),
+                Dispatch.Guard.AFTER_SENDING);
+    }
+
+    /** @param names must still mean these bids once the folder has been compared */
+    private Made change(List<BidName> names, List<Sealed> bids, Supplier<Dispatch.Ready> storing, Progress progress) {
+        if (bids.isEmpty()) {
+            return new Made(bids, Outcome.WHOLE);
+        }
+        AuctionStage.requireOpen(stage.lastHeard());
+        dispatch.accesses().identify();
+        Dispatch.Ready ready = storing.get();
+        while (true) {
+            List<Sealed> changes = ready.entries().subList(0, bids.size());
+            Supplier<Boolean> fallShort =
+                    () -> store.locked(() -> changes.stream().anyMatch(revisions::fallsShort));
+            Outcome outcome = courier.deliver(ready.load(), fallShort::get, progress);
+            if (ready.load().due().isEmpty() && outcome.isWhole()) {
+                // No validator saw this instruction, so none could say that the auction is over.
+                AuctionStage.requireOpen(stage.update());
+            }
+            List<Sealed> sent = ready.entries();
+            if (store.locked(() -> isFinished(names, sent, changes))) {
+                return new Made(changes, outcome);
+            }
+            ready = afterSending(storing);
+        }
+    }
+
+    private boolean isFinished(List<BidName> names, List<Sealed> sent, List<Sealed> changes) {
+        if (store.foundCount() > 0) {
+            var _ = afterSending(() -> finder.inStore(names));
+        }
+        if (changes.stream().anyMatch(revisions::fallsShort)) {
+            return false;
         }
         if (changes.stream().allMatch(change -> store.receipt(change).isPresent())
                 && sent.stream().anyMatch(entry -> store.receipt(entry).isEmpty())) {
             throw new ClusterException(false, "an earlier amount may still stand: give the same command again");
         }
         return true;
+    }
+
+    /** The words of {@link Mistakes} would say that nothing was sent. */
+    private static <T> T afterSending(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (Mistakes e) {
+            throw new ClusterException(
+                    true,
+                    "what was sent may not all stand, since another copy of the folder had made changes too ("
+                            + e.all().getFirst() + "): put that right, and give the command again");
+        }
     }
 }

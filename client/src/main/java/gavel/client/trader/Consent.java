@@ -5,6 +5,6 @@ package gavel.client.trader;
  *
  * @param force an amount outside its lot's range, a deposit equal to its amount, and new bids from a folder that lacks
  *     some of the account's entries
- * @param further a new bid on a lot where the folder has a standing bid of another amount
+ * @param further a new bid on a lot where the account has another standing bid
  */
 public record Consent(boolean force, boolean further) {}

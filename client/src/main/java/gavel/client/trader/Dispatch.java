@@ -1,13 +1,17 @@
 package gavel.client.trader;
 
-import gavel.client.Futures;
+import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Comparisons.Outcome;
 import gavel.client.trader.Sealing.Step;
+import gavel.crypto.sign.SigningKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -16,57 +20,86 @@ import java.util.stream.Stream;
  * <p>Sealing is the costly part, so it happens outside the store's lock. If the folder has changed by then, the instruction
  * is checked again under the lock, and only that second check counts.
  */
-record Dispatch(Trader trader, Accesses accesses, Lookups lookups, BidStore store, Sealing sealing) {
+record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidStore store, Sealing sealing) {
     /** When an instruction waits for the folder to be compared with the cluster, which goes on while it is sealed. */
     enum Guard {
+        /** It says nothing of earlier bids, and the trader has allowed whatever another copy may have placed. */
         NONE,
+        /** It adds bids, which another copy may have placed. */
         BEFORE_STORING,
+        /** The same, but only another copy's bid on the same lot is in the way. */
+        BEFORE_STORING_FORCED,
         AFTER_SENDING
     }
 
-    record Plan(List<Step> steps, Guard guard) {}
+    /** @param adding the positions of the steps that add a bid */
+    record Plan(List<Step> steps, List<Integer> adding, Guard guard) {}
 
-    /**
-     * @param entries one for each step
-     * @param due those to send
-     */
-    record Ready(CompletableFuture<?> compared, List<Step> steps, List<Sealed> entries, List<Sealed> due) {}
+    /** @param entries one for each step */
+    record Ready(List<Step> steps, List<Sealed> entries, Courier.Load load) {}
 
     /** All that a plan depends on, but for the access. */
     private record Basis(long storeChanges, long freeCents) {}
 
-    private record Draft(Access access, Basis basis, Plan plan) {}
+    private record Draft(SigningKey key, Supplier<Plan> planner, LongSupplier freeCents, Basis basis, Plan plan) {}
 
     /**
      * @param planner runs under the lock, and throws {@link Mistakes}
      * @param decisive what must have a receipt before the state of a step's entry is sure
      */
     Ready store(Function<Access, Plan> planner, Function<Sealed, Stream<Sealed>> decisive) {
-        Draft draft = draft(planner);
-        Access access = draft.access();
-        CompletableFuture<?> compared = draft.plan().guard() == Guard.NONE
-                ? CompletableFuture.completedFuture(null)
-                : lookups.comparison(access.key());
-        List<Sealed> drafted = sealing.entries(access.key(), draft.plan().steps());
-        if (draft.plan().guard() == Guard.BEFORE_STORING) {
-            Futures.join(compared);
-        }
+        return store(draft(planner), decisive);
+    }
+
+    /** The same for changes that take no further funds. They wait for no validator. */
+    Ready store(SigningKey key, Supplier<Plan> planner) {
+        return store(draft(key, planner, () -> 0), Stream::of);
+    }
+
+    private Ready store(Draft draft, Function<Sealed, Stream<Sealed>> decisive) {
+        Guard guard = draft.plan().guard();
+        comparisons.use(draft.key());
+        CompletableFuture<Outcome> compared =
+                guard == Guard.NONE ? CompletableFuture.completedFuture(Outcome.WHOLE) : comparisons.next();
+        List<Sealed> drafted = sealing.entries(draft.key(), draft.plan().steps());
+        boolean cleared = isCleared(guard, compared);
         return store.locked(() -> {
-            List<Step> steps = (basis(access).equals(draft.basis()) ? draft.plan() : planner.apply(access)).steps();
-            List<Sealed> entries = steps.equals(draft.plan().steps()) ? drafted : sealing.entries(access.key(), steps);
+            Plan plan = basis(draft.freeCents()).equals(draft.basis())
+                    ? draft.plan()
+                    : draft.planner().get();
+            List<Step> steps = plan.steps();
+            List<Sealed> entries = steps.equals(draft.plan().steps()) ? drafted : sealing.entries(draft.key(), steps);
             List<Sealed> fresh = new ArrayList<>();
             for (int i = 0; i < steps.size(); i++) {
                 if (!(steps.get(i) instanceof Sealing.Repeat)) {
                     fresh.add(entries.get(i));
                 }
             }
-            store.add(fresh);
+            store.add(fresh, Times.nowNs());
+            List<Sealed> added = plan.adding().stream().map(entries::get).toList();
+            if (cleared || guard == Guard.NONE) {
+                store.release(added);
+            } else {
+                store.hold(added, guard != Guard.BEFORE_STORING);
+            }
             return new Ready(
-                    compared,
                     steps,
                     entries,
-                    store.sending(entries.stream().flatMap(decisive).distinct().toList()));
+                    Courier.Load.of(
+                            store, entries.stream().flatMap(decisive).distinct().toList(), compared));
         });
+    }
+
+    /** Whether the comparison lets new bids go at once. A running program, or a forced command, may store them without. */
+    private boolean isCleared(Guard guard, CompletableFuture<Outcome> compared) {
+        if (guard != Guard.BEFORE_STORING && guard != Guard.BEFORE_STORING_FORCED) {
+            return false;
+        }
+        Outcome outcome = comparisons.briefly(compared);
+        if (outcome.isRefused() || (guard == Guard.BEFORE_STORING && !comparisons.wasWhole())) {
+            outcome.require();
+        }
+        return outcome.isWhole();
     }
 
     /**
@@ -89,10 +122,14 @@ record Dispatch(Trader trader, Accesses accesses, Lookups lookups, BidStore stor
     }
 
     private Draft draft(Access access, Function<Access, Plan> planner) {
-        return store.locked(() -> new Draft(access, basis(access), planner.apply(access)));
+        return draft(access.key(), () -> planner.apply(access), () -> access.freeCents(trader, store));
     }
 
-    private Basis basis(Access access) {
-        return new Basis(store.changes(), access.freeCents(trader, store));
+    private Draft draft(SigningKey key, Supplier<Plan> planner, LongSupplier freeCents) {
+        return store.locked(() -> new Draft(key, planner, freeCents, basis(freeCents), planner.get()));
+    }
+
+    private Basis basis(LongSupplier freeCents) {
+        return new Basis(store.changes(), freeCents.getAsLong());
     }
 }

@@ -5,6 +5,7 @@ import gavel.client.trader.OwnBid.State;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.protocol.lane.Receipt;
+import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,18 +66,25 @@ final class Family {
         Sealed stray = stray().orElse(null);
         Map<Digest, State> named = new HashMap<>();
         State revised = null;
+        // Of the later entries that were not refused.
         boolean nextWithdraws = false;
+        boolean bidFollows = false;
+        boolean endsWithdrawn = false;
         for (Sealed entry : members.reversed()) {
             State imposed = surer(named.get(entry.slot()), entry.equals(stray) ? null : revised);
             if (imposed != null) {
                 now.overridden().add(entry.slot());
             }
             State own = ownState(entry);
-            boolean staysRefused = own == State.REFUSED && (entry.original().isPresent() || !nextWithdraws);
+            boolean staysRefused = own == State.REFUSED
+                    && (entry.isWithdrawal() || !endsWithdrawn)
+                    && (entry.original().isPresent() || !nextWithdraws);
             now.states().put(entry.slot(), imposed == null || staysRefused ? own : imposed);
             if (own != State.REFUSED) {
                 nextWithdraws = entry.isWithdrawal();
-                State effect = own == State.UNCONFIRMED ? own : entry.isWithdrawal() ? State.WITHDRAWN : State.REPLACED;
+                bidFollows |= !entry.isWithdrawal();
+                endsWithdrawn |= !bidFollows;
+                State effect = own == State.UNCONFIRMED ? own : bidFollows ? State.REPLACED : State.WITHDRAWN;
                 if (entry.revision() > 0) {
                     revised = surer(effect, revised);
                 } else {
@@ -110,7 +118,7 @@ final class Family {
 
     private State ownState(Sealed entry) {
         if (store.receipt(entry).isPresent()) {
-            return State.ACKNOWLEDGED;
+            return store.isUnchecked(entry) ? State.UNCONFIRMED : State.ACKNOWLEDGED;
         }
         return store.refusal(entry).isPresent() ? State.REFUSED : State.UNCONFIRMED;
     }
@@ -146,26 +154,91 @@ final class Family {
         return members().getLast();
     }
 
-    /** Whether {@link #last} overrides all else that another copy of the folder sealed. */
-    boolean lastPrevails() {
-        return stray().isEmpty();
+    /** Whether the change, once it has a receipt, overrides all that another copy of the folder sealed. */
+    boolean prevails(Sealed change) {
+        return rivals(change).isEmpty() && stray().isEmpty();
     }
 
-    /** The latest instruction with a receipt, or else the first. */
-    Sealed confirmed() {
-        return last(entry -> store.receipt(entry).isPresent()).orElse(members().getFirst());
+    /** Another copy's entries that override this one, and any that has the same revision, since only one of those counts. */
+    List<Sealed> rivals(Sealed entry) {
+        if (store.foundCount() == 0) {
+            return List.of();
+        }
+        List<Sealed> rivals = new ArrayList<>();
+        boolean later = false;
+        for (Sealed other : members()) {
+            if (other.equals(entry)) {
+                later = true;
+            } else if ((later && store.isFound(other)) || isTie(entry, other)) {
+                rivals.add(other);
+            }
+        }
+        return rivals;
     }
 
-    /** The latest instruction that was not turned down. A cancellation refuses what the trader still meant. */
+    private static boolean isTie(Sealed a, Sealed b) {
+        return a.revision() > 0 && a.revision() == b.revision() && a.original().equals(b.original());
+    }
+
+    /** Whether this folder has sealed a later instruction. */
+    boolean isFollowedHere(Sealed entry) {
+        return last(other -> other.equals(entry) || !store.isFound(other))
+                .filter(other -> !other.equals(entry))
+                .isPresent();
+    }
+
+    /** This folder's latest instruction, if it is a change that may yet have to be sealed again. */
+    Optional<Sealed> lastUnchecked() {
+        return last(entry -> !store.isFound(entry)).filter(store::isUnchecked);
+    }
+
+    /** Whether a withdrawal has a receipt, and no later instruction may stand. */
+    boolean isWithdrawn() {
+        return lastUnchecked().filter(store::isOwnBid).isEmpty()
+                && last(entry -> ownState(entry) != State.REFUSED)
+                        .filter(entry ->
+                                entry.isWithdrawal() && store.receipt(entry).isPresent())
+                        .isPresent();
+    }
+
+    Stream<Sealed> ownBids() {
+        return members().stream().filter(store::isOwnBid);
+    }
+
+    /** The latest instruction that was not refused. */
     Optional<Sealed> meant() {
-        return last(entry -> store.refusal(entry)
-                .filter(reason -> reason != Reason.CANCELLED)
-                .isEmpty());
+        return last(entry -> store.refusal(entry).isEmpty());
+    }
+
+    /** The latest instruction that counts or may count, or else the latest of all. */
+    Sealed decisive() {
+        return last(entry -> store.verdict(entry).orElse(null) instanceof BidStore.Revealed revealed
+                        ? revealed.row().status() != Status.UNFUNDED
+                                && !(revealed.row().status() == Status.VOID
+                                        && !rivals(entry).isEmpty())
+                        : store.verdict(entry).isEmpty())
+                .orElse(last());
+    }
+
+    /** What a postponement carries over: the latest withdrawal or bid that was not turned down, or else the latest of all. */
+    Sealed lastWord() {
+        return last(entry -> entry.isWithdrawal() || !isTurnedDown(entry)).orElse(last());
+    }
+
+    /** Whether it was refused for a reason of its own. The end of a listing that is postponed refuses what was still meant. */
+    boolean isTurnedDown(Sealed entry) {
+        return store.refusal(entry)
+                .filter(reason -> reason != Reason.CANCELLED && reason != Reason.CLOSED)
+                .isPresent();
     }
 
     /** The latest bid that was not refused, or else the latest of all: what a change starts from. */
     Sealed latestBid() {
-        return last(entry -> !entry.isWithdrawal() && state(entry) != State.REFUSED)
+        return last(entry -> !entry.isWithdrawal()
+                        && state(entry) != State.REFUSED
+                        && (store.isFound(entry)
+                                || store.receipt(entry).isPresent()
+                                || rivals(entry).isEmpty()))
                 .or(() -> last(entry -> !entry.isWithdrawal()))
                 .orElse(members().getFirst());
     }
@@ -185,12 +258,12 @@ final class Family {
     Stream<Sealed> unfinished() {
         return Stream.concat(
                         ends(), sidelines().stream().filter(entry -> entry.isWithdrawal() && !store.isFound(entry)))
-                .filter(store::isDoubtful);
+                .filter(store::isUnconfirmed);
     }
 
     /** What the next change says: it outranks every one sealed so far, whichever of them arrive, but for {@link #sidelines}. */
     Change nextChange() {
-        if (last().revision() > 0 && lastPrevails()) {
+        if (last().revision() > 0 && stray().isEmpty()) {
             return after(last());
         }
         // Naming a link that may never arrive would leave the one before it standing.

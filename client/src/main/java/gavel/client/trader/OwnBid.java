@@ -35,7 +35,7 @@ public record OwnBid(
     }
 
     public enum State {
-        /** It or a change to it is stored, and perhaps sent, but has no receipt. A repeat sends the same bytes. */
+        /** It or a change to it is stored, and perhaps sent, but has no receipt, or no quorum has said that the folder is up to date. */
         UNCONFIRMED,
         REFUSED,
         ACKNOWLEDGED,
@@ -63,6 +63,21 @@ public record OwnBid(
         return "the bid in slot " + slot;
     }
 
+    OwnBid as(State other) {
+        return new OwnBid(
+                slot,
+                lot,
+                amount,
+                deposit,
+                reference,
+                other,
+                rank,
+                refusal.filter(_ -> other == State.REFUSED),
+                status,
+                pending.filter(_ -> other == State.UNCONFIRMED),
+                changeRefusal.filter(_ -> other != State.WITHDRAWN && other != State.REPLACED));
+    }
+
     static OwnBid of(BidStore store, BidStore.Sealed bid, boolean cancelled) {
         Family family = store.families().of(bid);
         Optional<Rank> rank = store.receipt(bid).map(receipt -> receipt.rank());
@@ -88,7 +103,7 @@ public record OwnBid(
                 state == State.REFUSED ? store.refusal(bid) : Optional.empty(),
                 status,
                 family.meant()
-                        .filter(change -> stands && family.isOverridden(bid) && store.isDoubtful(change))
+                        .filter(change -> stands && family.isOverridden(bid) && store.isUnconfirmed(change))
                         .map(change -> change.isWithdrawal() ? Change.WITHDRAWAL : Change.REPLACEMENT),
                 stands ? store.refusal(family.last()) : Optional.empty());
     }

@@ -1,20 +1,84 @@
 package gavel.client.trader;
 
+import gavel.client.ClusterException;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Comparisons.Outcome;
+import gavel.client.trader.Dispatch.Guard;
 import gavel.client.trader.Sealing.Step;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Works out what placing some wishes takes. Hold the store's lock. */
-record Placements(Trader trader, BidStore store) {
-    /** One step for each match. It throws {@link Mistakes}. */
-    Dispatch.Plan plan(Access access, List<Repeats.Match> matches, Consent consent) {
+/** Places each wish once. Hold no lock. */
+record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier courier, Changes changes, Views views) {
+    /** Makes every check, but reports further bids and does not refuse them. */
+    List<Bids.Planned> preview(List<Wish> wishes, boolean force) {
+        Access access = dispatch.accesses().current();
+        Comparisons comparisons = dispatch.comparisons();
+        comparisons.use(access.key());
+        Outcome outcome = comparisons.briefly(comparisons.next());
+        if (!force && !comparisons.wasWhole()) {
+            outcome.require();
+        }
+        return store.locked(() -> {
+            List<Repeats.Match> matches = Repeats.match(store, wishes);
+            Iterator<Step> steps =
+                    plan(access, matches, new Consent(force, true)).steps().iterator();
+            return matches.stream()
+                    .map(match -> new Bids.Planned(
+                            match.wish(),
+                            steps.next().deposit(),
+                            match.stored().isPresent(),
+                            views.of(match.beside().stream()
+                                    .filter(store::isOwnBid)
+                                    .toList()),
+                            match.beside().stream()
+                                    .filter(store::isFound)
+                                    .map(bid -> UnknownBid.of(views.of(bid)))
+                                    .toList()))
+                    .toList();
+        });
+    }
+
+    Bids.Placed place(List<Wish> wishes, Consent consent, Progress progress) {
+        Dispatch.Ready ready =
+                dispatch.store(access -> plan(access, Repeats.match(store, wishes), consent), this::decisive);
+        Outcome outcome = courier.deliver(ready.load(), () -> false, progress);
+        int repeats = (int)
+                ready.steps().stream().filter(Sealing.Repeat.class::isInstance).count();
+        if (repeats > 0 || !ready.load().changes().isEmpty()) {
+            changes.overrule(ready.entries(), progress);
+        }
+        return store.locked(() -> {
+            long kept = ready.load().held().stream().filter(store::mayDouble).count();
+            if (kept > 0) {
+                throw new ClusterException(
+                        true,
+                        ("%d of the bids are stored and were not sent, since this folder has proved to be an old copy. "
+                                        + "See 'gavel bid list', and withdraw them or give them again")
+                                .formatted(kept));
+            }
+            Iterator<Step> steps = ready.steps().iterator();
+            List<OwnBid> bids = ready.entries().stream()
+                    .map(bid -> views.answer(bid, !(steps.next() instanceof Sealing.Repeat) || outcome.isWhole()))
+                    .toList();
+            return new Bids.Placed(bids, repeats, outcome.doubt());
+        });
+    }
+
+    /** One step for each match. It throws {@link Mistakes}. Hold the lock. */
+    private Dispatch.Plan plan(Access access, List<Repeats.Match> matches, Consent consent) {
         List<String> mistakes = Repeats.mistakes(store, matches, consent);
         List<Step> steps = new ArrayList<>();
+        List<Integer> adding = new ArrayList<>();
         List<Long> depositsCents = new ArrayList<>();
         for (Repeats.Match match : matches) {
+            if (match.adds()) {
+                adding.add(steps.size());
+            }
             if (match.stored().isEmpty()) {
                 access.terms()
                         .check(
@@ -38,17 +102,24 @@ record Placements(Trader trader, BidStore store) {
         }
         Terms.checkFunds(depositsCents, access.freeCents(trader, store), mistakes);
         Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
-        return new Dispatch.Plan(
-                steps, isGuarded(matches, consent.force()) ? Dispatch.Guard.BEFORE_STORING : Dispatch.Guard.NONE);
+        return new Dispatch.Plan(steps, adding, guard(matches, consent));
     }
 
-    /** A repeat cannot double a bid, so only a wish that adds one waits for the folder to be compared with the cluster. */
-    static boolean isGuarded(List<Repeats.Match> matches, boolean force) {
-        return !force && matches.stream().anyMatch(Repeats.Match::adds);
+    /** A repeat cannot double a bid, so it is sent at once. But another copy may have changed it. */
+    private static Guard guard(List<Repeats.Match> matches, Consent consent) {
+        if (matches.stream().noneMatch(Repeats.Match::adds)) {
+            return Guard.AFTER_SENDING;
+        }
+        if (!consent.force()) {
+            return Guard.BEFORE_STORING;
+        }
+        boolean allNew = matches.stream()
+                .allMatch(match -> match.stored().isEmpty() && match.displaces().equals(Optional.empty()));
+        return allNew && consent.further() ? Guard.NONE : Guard.BEFORE_STORING_FORCED;
     }
 
     /** What must have a receipt before the bid's state is sure: the bid itself, or the change to it that is in doubt. */
-    Stream<Sealed> decisive(Sealed bid) {
+    private Stream<Sealed> decisive(Sealed bid) {
         Family family = store.families().of(bid);
         if (!family.isOverridden(bid)) {
             return Stream.of(bid);

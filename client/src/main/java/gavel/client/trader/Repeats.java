@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * rows or saving it in another format places nothing twice. Twin rows are two bids, and match one stored bid each.
  */
 final class Repeats {
-    private record Content(String lot, String reference, Money amount) {
+    record Content(String lot, String reference, Money amount) {
         Content(Wish wish) {
             this(wish.lot(), wish.reference(), wish.amount());
         }
@@ -45,9 +45,9 @@ final class Repeats {
     /**
      * What a store has of one wish.
      *
-     * @param adds sending it would add a bid: it is new, or it was refused
-     * @param namesake if it adds, a standing bid with its lot and reference that the wishes do not repeat
-     * @param beside if it adds, standing bids of other amounts on its lot that the wishes do not repeat
+     * @param adds sending it would add a bid: it is new, or it was refused or held back
+     * @param namesake if it adds, another amount under its lot and reference: a standing bid's, or that of a wish that adds
+     * @param beside if it adds, standing bids on its lot that the wishes do not repeat, whichever copy sealed them
      * @param displaces if it is new, a refused bid on its lot that the wishes do not repeat. A validator that lied may yet
      *     deliver that one, so the new bid is sealed as a change to it
      */
@@ -55,7 +55,7 @@ final class Repeats {
             Wish wish,
             Optional<Sealed> stored,
             boolean adds,
-            Optional<Sealed> namesake,
+            Optional<Wish> namesake,
             List<Sealed> beside,
             Optional<Family> displaces) {}
 
@@ -66,11 +66,13 @@ final class Repeats {
     /** One for each wish. */
     static List<Match> match(BidStore store, List<Wish> wishes) {
         Families families = store.families();
-        // Standing bids come first: after a change back to an earlier amount, a wish means the bid that has it now.
-        List<Sealed> bids = wishes.stream()
+        List<Sealed> onLots = wishes.stream()
                 .map(Wish::lot)
                 .distinct()
                 .flatMap(lot -> families.onLot(lot).stream())
+                .toList();
+        // Standing bids come first: after a change back to an earlier amount, a wish means the bid that has it now.
+        List<Sealed> bids = onLots.stream()
                 .filter(store::isOwnBid)
                 // A refused bid that a change has followed would get a receipt and not count.
                 .filter(bid ->
@@ -88,15 +90,17 @@ final class Repeats {
         List<Sealed> unmatched = pair(rest, bid -> new Content(bid.wish()), wishes, Content::new, matches);
         Set<Family> repeated =
                 matches.stream().flatMap(Optional::stream).map(families::of).collect(Collectors.toSet());
-        Map<Label, Sealed> byLabel = new HashMap<>();
-        Map<String, Map<Money, Sealed>> byLot = new HashMap<>();
-        for (Sealed bid : unmatched.stream().filter(families::stands).toList()) {
-            if (!bid.wish().reference().isEmpty()) {
-                byLabel.put(new Label(bid.wish()), bid);
-            }
-            if (!repeated.contains(families.of(bid))) {
-                byLot.computeIfAbsent(bid.wish().lot(), _ -> new LinkedHashMap<>())
-                        .putIfAbsent(bid.wish().amount(), bid);
+        Map<String, List<Sealed>> byLot = new HashMap<>();
+        Map<Label, Map<Money, Wish>> byLabel = new HashMap<>();
+        for (Sealed bid : onLots) {
+            if (families.stands(bid)) {
+                if (store.isOwnBid(bid)) {
+                    label(byLabel, bid.wish());
+                }
+                if (!repeated.contains(families.of(bid))) {
+                    byLot.computeIfAbsent(bid.wish().lot(), _ -> new ArrayList<>())
+                            .add(bid);
+                }
             }
         }
         List<Optional<Sealed>> displaced = displaced(
@@ -108,25 +112,39 @@ final class Repeats {
         List<Match> all = new ArrayList<>();
         for (Wish wish : wishes) {
             Optional<Sealed> stored = matches.get(all.size());
-            if (stored.filter(bid -> !families.isRefused(bid)
-                            || families.stands(families.of(bid).latestBid()))
-                    .isPresent()) {
+            if (stored.filter(bid -> !adds(store, bid)).isPresent()) {
                 all.add(new Match(wish, stored, false, Optional.empty(), List.of(), Optional.empty()));
             } else {
-                List<Sealed> beside = byLot.getOrDefault(wish.lot(), Map.of()).values().stream()
-                        .filter(bid -> !bid.wish().amount().equals(wish.amount()))
+                List<Sealed> beside = byLot.getOrDefault(wish.lot(), List.of()).stream()
                         .limit(MOST_BESIDE)
                         .toList();
+                Optional<Wish> namesake = byLabel.getOrDefault(new Label(wish), Map.of()).values().stream()
+                        .filter(other -> !other.amount().equals(wish.amount()))
+                        .findFirst();
+                label(byLabel, wish);
                 all.add(new Match(
                         wish,
                         stored,
                         true,
-                        Optional.ofNullable(byLabel.get(new Label(wish))),
+                        namesake,
                         beside,
                         displaced.get(all.size()).filter(_ -> stored.isEmpty()).map(families::of)));
             }
         }
         return all;
+    }
+
+    private static boolean adds(BidStore store, Sealed bid) {
+        Families families = store.families();
+        return families.isRefused(bid)
+                ? !families.stands(families.of(bid).latestBid())
+                : store.isHeld(bid) && !families.of(bid).isOverridden(bid);
+    }
+
+    private static void label(Map<Label, Map<Money, Wish>> byLabel, Wish wish) {
+        if (!wish.reference().isEmpty()) {
+            byLabel.computeIfAbsent(new Label(wish), _ -> new LinkedHashMap<>()).putIfAbsent(wish.amount(), wish);
+        }
     }
 
     /** Adds to the matches one of the refused bids for each new wish on its lot, by preference one with its reference. */
@@ -148,19 +166,19 @@ final class Repeats {
                                     + "with 'gavel bid list' (force it if you mean it)")
                             .formatted(store.foundCount()));
         }
-        matches.forEach(match -> mistake(store.families(), match, consent).ifPresent(mistakes::add));
+        matches.forEach(match -> mistake(store, match, consent).ifPresent(mistakes::add));
         return mistakes;
     }
 
-    private static Optional<String> mistake(Families families, Match match, Consent consent) {
+    private static Optional<String> mistake(BidStore store, Match match, Consent consent) {
         Wish wish = match.wish();
         if (match.namesake().isPresent()) {
             return Optional.of(wish.mistake(
                     "amount",
-                    "%s is already placed at %s: replace that bid, or ask for a further one under another reference"
+                    "%s is already placed at %s, or is in another row: replace that bid, or give a further one another reference"
                             .formatted(
                                     Texts.quote(wish.reference()),
-                                    match.namesake().get().wish().amount())));
+                                    match.namesake().get().amount())));
         }
         if (!consent.further() && !match.beside().isEmpty()) {
             return Optional.of(wish.mistake(
@@ -169,13 +187,16 @@ final class Repeats {
                                     + "To have both, ask for a further bid (--further)")
                             .formatted(
                                     match.beside().stream()
-                                            .map(bid -> bid.wish().amount().toString())
+                                            .map(bid -> store.isFound(bid)
+                                                    ? "from another copy of the folder"
+                                                    : bid.wish().amount().toString())
+                                            .distinct()
                                             .collect(Collectors.joining(" and ")),
                                     wish.lot(),
                                     wish.amount())));
         }
         return match.stored()
-                .filter(bid -> changesDeposit(families, bid, wish))
+                .filter(bid -> changesDeposit(store.families(), bid, wish))
                 .map(bid -> wish.mistake(
                         "deposit",
                         "this bid is already sealed with a deposit of %s: replace it".formatted(bid.deposit())));

@@ -11,6 +11,7 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -118,9 +119,13 @@ final class OwnEntryRoute {
         if (ledger.account(key).isEmpty()) {
             return Optional.of(new Problem(Problem.Kind.FORBIDDEN, "no account has this key"));
         }
-        return ledger.auction(auction).isEmpty() && ledger.ended(auction).isEmpty()
-                ? Optional.of(new Problem(Problem.Kind.NOT_FOUND, "there is no auction " + auction))
-                : Optional.empty();
+        if (ledger.auction(auction).isEmpty() && ledger.ended(auction).isEmpty()) {
+            return Optional.of(new Problem(Problem.Kind.NOT_FOUND, "there is no auction " + auction));
+        }
+        // Another key has no entries there, which would read as if the account had none.
+        return AuctionKeys.of(ledger, ledger.account(key).get(), auction).equals(key)
+                ? Optional.empty()
+                : Optional.of(new Problem(Problem.Kind.FORBIDDEN, "this auction takes another key of the account"));
     }
 
     private Replies.OwnEntries answer(Granted granted) {

@@ -4,6 +4,6 @@ import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
 
 /** One receipt, as a trader hands it to an auditor. It says nothing of the amount. */
-public record ReceiptFile(Digest slot, Receipt receipt) {
+public record ReceiptFile(Digest slot, Receipt receipt) implements Evidence {
     public static final FileFormat<ReceiptFile> FORMAT = new FileFormat<>("receipt", 1, ReceiptFile.class, false);
 }

@@ -67,11 +67,16 @@ public record Account(
     }
 
     boolean admits(VerifyingKey key, int auction) {
+        Terms then = termsIn(auction);
+        return !then.suspended() && then.key().equals(key);
+    }
+
+    Terms termsIn(int auction) {
         int at = terms.size() - 1;
         while (at > 0 && terms.get(at).fromAuction() > auction) {
             at--;
         }
-        return !terms.get(at).suspended() && terms.get(at).key().equals(key);
+        return terms.get(at);
     }
 
     long fundsCents(int auction) {

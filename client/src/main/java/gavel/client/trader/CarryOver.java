@@ -1,0 +1,21 @@
+package gavel.client.trader;
+
+import gavel.protocol.Money;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a postponement takes to the new auction.
+ *
+ * @param wishes the trader's last word on each bid, to be placed
+ * @param leftOut all else that the trader had not withdrawn
+ */
+public record CarryOver(List<Wish> wishes, List<LeftOut> leftOut) {
+    /**
+     * A bid that is not placed again.
+     *
+     * @param amount empty if only another copy of the folder has it
+     * @param missed it stood, and the trader has said nothing of its lot since
+     */
+    public record LeftOut(String lot, Optional<Money> amount, String reference, String why, boolean missed) {}
+}

@@ -1,0 +1,188 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.FoundEntries;
+import gavel.client.Futures;
+import gavel.client.Reader;
+import gavel.client.trader.BidStore.Sealed;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
+import gavel.protocol.bid.Entries;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the account's entries that another copy of its folder sealed. Any folder may be an old copy, so "it stands" and
+ * "there is no such bid" are said only after a whole comparison. Thread-safe. Hold no lock.
+ */
+final class Comparisons {
+    /** @param shortfall present unless a quorum answered for the key that the auction takes */
+    record Outcome(Optional<ClusterException> shortfall) {
+        static final Outcome WHOLE = new Outcome(Optional.empty());
+
+        boolean isWhole() {
+            return shortfall.isEmpty();
+        }
+
+        boolean isRefused() {
+            return shortfall.filter(ClusterException::isRefusal).isPresent();
+        }
+
+        Optional<String> doubt() {
+            return shortfall.map(cause ->
+                    "the folder could not be compared with the cluster, and may be an old copy: " + cause.getMessage());
+        }
+
+        void require() {
+            if (!isWhole()) {
+                throw new ClusterException(isRefused(), doubt().orElseThrow());
+            }
+        }
+    }
+
+    private static final Duration BRIEF = Duration.ofSeconds(1);
+
+    private final Trader trader;
+    private final AuctionStage stage;
+    private final BidStore store;
+    private final Lookups lookups;
+    private final NextAnswer<Outcome> answers = new NextAnswer<>();
+    private volatile @Nullable SigningKey key;
+    private volatile boolean wasWhole;
+
+    Comparisons(Trader trader, AuctionStage stage, BidStore store, Lookups lookups) {
+        this.trader = trader;
+        this.stage = stage;
+        this.store = store;
+        this.lookups = lookups;
+    }
+
+    /** Says which key the auction takes, which spares trying the others. */
+    void use(SigningKey taken) {
+        key = taken;
+    }
+
+    /** The key that signed this entry, and so the one that the auction takes. */
+    SigningKey keyOf(Sealed entry) {
+        VerifyingKey signer = entry.entry().key(0);
+        SigningKey known = key;
+        if (known == null || !known.verifyingKey().equals(signer)) {
+            known = trader.folder().keys().stream()
+                    .filter(own -> own.verifyingKey().equals(signer))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "the bid was sealed with the key " + signer + ", which is not in the account's folder"));
+            key = known;
+        }
+        return known;
+    }
+
+    /** One that begins after this call. An earlier one would miss what another copy has sent since. */
+    CompletableFuture<Outcome> next() {
+        return answers.get(this::compare);
+    }
+
+    Outcome now() {
+        return Futures.join(next());
+    }
+
+    /** Whether one has been whole since the store was opened. */
+    boolean wasWhole() {
+        return wasWhole;
+    }
+
+    /** Waits for one. After the first that was whole it waits only briefly, so that a desk stays usable without a quorum. */
+    Outcome briefly(CompletableFuture<Outcome> begun) {
+        if (!wasWhole) {
+            return Futures.join(begun);
+        }
+        Outcome late = new Outcome(Optional.of(new ClusterException(false, "too few validators answered in time")));
+        return Futures.join(begun.copy().completeOnTimeout(late, BRIEF.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    private Outcome compare() {
+        record Before(boolean complete, List<Digest> slots, List<Sealed> held) {}
+        boolean ended = stage.lastHeard().hasEnded();
+        Before before = store.locked(() -> new Before(
+                store.isComplete(), store.entries().stream().map(Sealed::slot).toList(), store.held()));
+        if (before.complete()) {
+            return Outcome.WHOLE;
+        }
+        FoundEntries found;
+        List<BidStore.Found> named;
+        try {
+            found = search(before.slots());
+            named = withLots(found.entries());
+        } catch (ClusterException e) {
+            return new Outcome(Optional.of(e));
+        }
+        Outcome outcome = new Outcome(found.shortfall());
+        lookups.receiptsIfAny(store.locked(() -> {
+            List<Sealed> added = store.found(named);
+            if (outcome.isWhole() && ended) {
+                store.complete();
+            } else if (outcome.isWhole()) {
+                store.release(before.held().stream()
+                        .filter(bid -> !store.mayDouble(bid))
+                        .toList());
+            }
+            return added;
+        }));
+        if (outcome.isWhole()) {
+            wasWhole = true;
+        }
+        return outcome;
+    }
+
+    /** Validators refuse every key but the one that the auction takes. */
+    private FoundEntries search(List<Digest> known) {
+        SigningKey taken = key;
+        FoundEntries first = null;
+        for (SigningKey tried : taken == null ? trader.folder().keys() : List.of(taken)) {
+            FoundEntries found = Futures.await(reader().searchEntries(auction(), trader.name(), tried, known));
+            if (found.shortfall().isEmpty()) {
+                key = tried;
+                return found;
+            }
+            if (first == null
+                    || found.entries().count() > 0
+                    || (first.shortfall().orElseThrow().isRefusal()
+                            && !found.shortfall().orElseThrow().isRefusal())) {
+                first = found;
+            }
+        }
+        if (first == null) {
+            throw new IllegalArgumentException(trader.folder().path() + " holds no key");
+        }
+        return first;
+    }
+
+    private List<BidStore.Found> withLots(Entries entries) {
+        if (entries.count() == 0) {
+            return List.of();
+        }
+        List<Listing.Lot> lots = Futures.await(reader().listing(auction())).lots();
+        return IntStream.range(0, entries.count())
+                .filter(i -> entries.lot(i) >= 0 && entries.lot(i) < lots.size())
+                .mapToObj(i -> new BidStore.Found(
+                        entries.slot(auction(), lookups.shard(), i),
+                        entries.only(i),
+                        lots.get(entries.lot(i)).name()))
+                .toList();
+    }
+
+    private Digest auction() {
+        return stage.lastHeard().id();
+    }
+
+    private Reader reader() {
+        return trader.client().reader();
+    }
+}

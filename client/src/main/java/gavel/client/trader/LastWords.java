@@ -1,0 +1,137 @@
+package gavel.client.trader;
+
+import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Repeats.Content;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+
+/** Follows each bid through the listings of a postponed auction, to the trader's last word on it. */
+final class LastWords {
+    enum Kind {
+        STANDS,
+        WITHDRAWN,
+        REFUSED,
+        /** Another copy of the folder has, or may have, the last word. */
+        UNKNOWN,
+        /** A later listing lacks it, and has another bid of this folder on its lot. */
+        SUPERSEDED
+    }
+
+    /**
+     * One bid.
+     *
+     * @param listing the position of the last listing that had it
+     * @param wish the last one that this folder knows to have been meant, if it sealed any
+     * @param history every form that this folder has given it
+     * @param refused a later replacement that validators turned down
+     */
+    record Word(
+            int listing,
+            Kind kind,
+            String lot,
+            Optional<Wish> wish,
+            Map<Content, OwnBid> history,
+            Optional<OwnBid> refused) {
+        private Word as(Kind other) {
+            return new Word(listing, other, lot, wish, history, refused);
+        }
+
+        private Word after(Word earlier) {
+            Map<Content, OwnBid> all = new LinkedHashMap<>(earlier.history);
+            all.putAll(history);
+            return new Word(listing, kind, lot, wish, all, refused);
+        }
+    }
+
+    private LastWords() {}
+
+    /** What one listing has, in the order in which the last words were sealed. It takes the lock itself. */
+    static List<Word> in(Views views, int listing) {
+        BidStore store = views.store();
+        return store.locked(() -> store.entries().stream()
+                .filter(entry -> store.families().of(entry).lastWord().equals(entry))
+                .map(last -> word(views, last, listing))
+                .toList());
+    }
+
+    private static Word word(Views views, Sealed last, int listing) {
+        BidStore store = views.store();
+        Family family = store.families().of(last);
+        Map<Content, OwnBid> history = new LinkedHashMap<>();
+        family.ownBids().forEach(bid -> history.put(new Content(bid.wish()), views.of(bid)));
+        boolean contested = !family.rivals(last).isEmpty()
+                || family.lastUnchecked()
+                        .filter(own ->
+                                !own.isWithdrawal() && !family.rivals(own).isEmpty())
+                        .isPresent();
+        Kind kind;
+        if (contested || (store.isFound(last) && !last.isWithdrawal())) {
+            kind = Kind.UNKNOWN;
+        } else if (last.isWithdrawal()) {
+            kind = Kind.WITHDRAWN;
+        } else {
+            kind = family.isTurnedDown(last) ? Kind.REFUSED : Kind.STANDS;
+        }
+        return new Word(
+                listing,
+                kind,
+                last.wish().lot(),
+                (store.isOwnBid(last) ? Optional.of(last) : family.latestOwnBid()).map(Sealed::wish),
+                history,
+                Optional.of(family.last())
+                        .filter(latest -> store.isOwnBid(latest) && family.isTurnedDown(latest))
+                        .map(views::of));
+    }
+
+    /** Adds a later listing's words. One that repeats a bid that stood takes its place. */
+    static List<Word> followedBy(List<Word> earlier, List<Word> later) {
+        List<Word> words = new ArrayList<>(earlier);
+        List<Optional<Integer>> origins = origins(earlier, later);
+        Map<String, Kind> otherBids = otherBids(later, origins);
+        words.replaceAll(word -> word.kind() == Kind.STANDS && otherBids.containsKey(word.lot())
+                ? word.as(otherBids.getOrDefault(word.lot(), Kind.SUPERSEDED))
+                : word);
+        for (int i = 0; i < later.size(); i++) {
+            Word word = later.get(i);
+            origins.get(i).ifPresentOrElse(at -> words.set(at, word.after(earlier.get(at))), () -> words.add(word));
+        }
+        return words;
+    }
+
+    /** For each later word, the position of the standing one that it repeats. */
+    private static List<Optional<Integer>> origins(List<Word> earlier, List<Word> later) {
+        Map<Content, Queue<Integer>> standing = new HashMap<>();
+        for (int i = 0; i < earlier.size(); i++) {
+            if (earlier.get(i).kind() == Kind.STANDS) {
+                standing.computeIfAbsent(new Content(earlier.get(i).wish().orElseThrow()), _ -> new ArrayDeque<>())
+                        .add(i);
+            }
+        }
+        return later.stream()
+                .map(word -> word.history().keySet().stream()
+                        .map(standing::get)
+                        .filter(queue -> queue != null && !queue.isEmpty())
+                        .findFirst()
+                        .map(Queue::remove))
+                .toList();
+    }
+
+    /** The lots with a bid that repeats none, and what that makes of the earlier ones there. */
+    private static Map<String, Kind> otherBids(List<Word> later, List<Optional<Integer>> origins) {
+        Map<String, Kind> lots = new HashMap<>();
+        for (int i = 0; i < later.size(); i++) {
+            if (later.get(i).history().isEmpty()) {
+                lots.put(later.get(i).lot(), Kind.UNKNOWN);
+            } else if (origins.get(i).isEmpty()) {
+                lots.putIfAbsent(later.get(i).lot(), Kind.SUPERSEDED);
+            }
+        }
+        return lots;
+    }
+}

@@ -1,0 +1,98 @@
+package gavel.client.trader;
+
+import gavel.client.sheet.Mistakes;
+import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Sealing.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Works out what must be sealed for a change to override all else that the store knows of its bid. Hold the store's lock. */
+record Revisions(BidStore store) {
+    /** Ends a plan that was tried without the account's funds, and needs them. */
+    static final class FundsNeeded extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    /**
+     * One step for each bid. It throws {@link Mistakes}.
+     *
+     * @param freeCents if it is empty and a deposit rises, it throws {@link FundsNeeded}
+     */
+    List<Step> replacements(
+            Terms terms, OptionalLong freeCents, List<Sealed> bids, List<Repricing> repricings, boolean force) {
+        List<String> mistakes = new ArrayList<>();
+        List<Step> steps = new ArrayList<>();
+        // Replacements arrive in any order, so one that lowers its deposit cannot pay for one that raises it.
+        List<Long> raisesCents = new ArrayList<>();
+        for (int i = 0; i < bids.size(); i++) {
+            Family family = store.families().of(bids.get(i));
+            Repricing repricing = repricings.get(i);
+            Sealed old = family.latestBid();
+            Sealed last = family.last();
+            if (family.isWithdrawn()) {
+                mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
+            } else if (store.isOwnBid(last)
+                    && family.prevails(last)
+                    && last.wish().amount().equals(repricing.amount())
+                    && last.deposit().equals(repricing.deposit().orElse(old.deposit()))) {
+                steps.add(new Sealing.Repeat(last));
+                raisesCents.add(Math.max(0, last.deposit().cents() - family.heldCents()));
+            } else {
+                Wish wish = new Wish(
+                        old.wish().lot(),
+                        repricing.amount(),
+                        repricing.deposit().or(old.wish()::deposit),
+                        family.latestOwnBid().orElse(old).wish().reference(),
+                        repricing.bid().row());
+                terms.check(wish, Optional.of(old.deposit()), Optional.of(family.nextChange()), force, mistakes)
+                        .ifPresent(bid -> {
+                            steps.add(bid);
+                            raisesCents.add(Math.max(0, bid.deposit().cents() - family.heldCents()));
+                        });
+            }
+        }
+        if (raisesCents.stream().anyMatch(cents -> cents > 0)) {
+            Terms.checkFunds(raisesCents, freeCents.orElseThrow(FundsNeeded::new), mistakes);
+        }
+        Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
+        return steps;
+    }
+
+    /** One step for each bid. */
+    List<Step> withdrawals(List<Sealed> bids) {
+        return bids.stream()
+                .map(store.families()::of)
+                .<Step>map(family -> isWithdrawal(family.last()) && family.prevails(family.last())
+                        ? new Sealing.Repeat(family.last())
+                        : new Sealing.Withdrawal(family.latestBid(), family.nextChange()))
+                .toList();
+    }
+
+    /** What else must arrive for a bid's last change to stand alone. Only folders of older releases lead to any. */
+    Stream<Step> tidying(Sealed bid) {
+        Family family = store.families().of(bid);
+        Stream<Step> sidelines = family.sidelines().stream()
+                .map(entry -> isWithdrawal(entry)
+                        ? new Sealing.Repeat(entry)
+                        : new Sealing.Withdrawal(family.latestBid(), Family.after(entry)));
+        return family.last().revision() > 0 || !family.last().isWithdrawal()
+                ? sidelines
+                : Stream.concat(
+                        sidelines, family.ends().filter(Sealed::isWithdrawal).map(Sealing.Repeat::new));
+    }
+
+    /** Whether this is the folder's latest change to its bid, and would not stand alone even with a receipt. */
+    boolean fallsShort(Sealed change) {
+        Family family = store.families().of(change);
+        return !family.isFollowedHere(change)
+                && (!family.prevails(change) || family.sidelines().stream().anyMatch(entry -> !isWithdrawal(entry)));
+    }
+
+    /** Another copy's withdrawal is relied on only with its receipt. */
+    private boolean isWithdrawal(Sealed entry) {
+        return entry.isWithdrawal() && !(store.isFound(entry) && store.isDoubtful(entry));
+    }
+}

@@ -1,0 +1,87 @@
+package gavel.client.trader;
+
+import gavel.client.trader.BidStore.Change;
+import gavel.client.trader.BidStore.Stored;
+import gavel.protocol.file.DurableFiles;
+import gavel.wire.Domain;
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A store's numbered files. Each is written whole or not at all, and never touched again. Hold the folder's lock. */
+final class StoreFiles {
+    private static final int VERSION = 3;
+    private static final String SUFFIX = ".bids";
+    private static final Domain CHECKSUM = new Domain("bid-store");
+
+    private final Path folder;
+    private int count;
+    private boolean whole;
+
+    StoreFiles(Path folder) {
+        this.folder = folder;
+    }
+
+    /** Refuses a store with a gap, as an unfinished copy leaves, and one that was put back under a running desk. */
+    List<Change> unread() {
+        if (count > 0 && !Files.exists(file(count))) {
+            throw missing(file(count));
+        }
+        List<Path> unread = IntStream.iterate(count + 1, number -> Files.exists(file(number)), number -> number + 1)
+                .mapToObj(this::file)
+                .toList();
+        List<Change> changes = unread.parallelStream().map(StoreFiles::read).toList();
+        int total = count + changes.size();
+        if (!whole && NumberedFiles.in(folder, "", SUFFIX).size() > total) {
+            throw missing(file(total + 1));
+        }
+        whole = true;
+        count = total;
+        return changes;
+    }
+
+    void append(Change change) {
+        byte[] bytes = Wire.encode(change);
+        DurableFiles.createSecret(
+                file(count + 1), Wire.encode(new Stored(VERSION, CHECKSUM.hashRaw(bytes, 0, bytes.length), bytes)));
+        count++;
+    }
+
+    /** Makes every file unread. */
+    void rewind() {
+        count = 0;
+        whole = false;
+    }
+
+    private static MalformedException missing(Path file) {
+        return new MalformedException(file + " is missing: without it, bids could be placed twice");
+    }
+
+    private static Change read(Path file) {
+        try {
+            Stored stored = Wire.decode(Stored.class, Files.readAllBytes(file));
+            if (stored.version() < 1 || stored.version() > VERSION) {
+                throw new MalformedException(
+                        "it has format version " + stored.version() + ", and this release reads up to " + VERSION);
+            }
+            if (!CHECKSUM.hashRaw(stored.change(), 0, stored.change().length).equals(stored.checksum())) {
+                throw new MalformedException("it is damaged");
+            }
+            return Wire.decode(Change.class, stored.change());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (MalformedException e) {
+            throw new MalformedException(
+                    file + " cannot be read (" + e.getMessage() + "): without it, bids could be placed twice", e);
+        }
+    }
+
+    private Path file(int number) {
+        return folder.resolve(number + SUFFIX);
+    }
+}

@@ -1,0 +1,27 @@
+package gavel.client.trader;
+
+import gavel.client.trader.BidStore.Sealed;
+import gavel.protocol.ledger.Stage;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Shows a store's entries as bids. It takes the lock itself. */
+record Views(BidStore store, AuctionStage stage) {
+    List<OwnBid> where(Predicate<Sealed> test) {
+        return store.locked(() -> of(store.entries().stream().filter(test).toList()));
+    }
+
+    List<OwnBid> of(List<Sealed> bids) {
+        return store.locked(() -> bids.stream().map(this::of).toList());
+    }
+
+    OwnBid of(Sealed bid) {
+        return store.locked(() -> OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED));
+    }
+
+    /** As the answer to an instruction. A bid is said to stand only if no other copy of the folder can have changed it. */
+    OwnBid answer(Sealed bid, boolean compared) {
+        OwnBid view = of(bid);
+        return compared || view.state() != OwnBid.State.ACKNOWLEDGED ? view : view.as(OwnBid.State.UNCONFIRMED);
+    }
+}
