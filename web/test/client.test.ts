@@ -2,16 +2,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import {
-  Answers,
-  Client,
-  decode,
-  type Hex,
-  type Reason,
-  type Transport,
-  Unsent,
-  Validator,
-} from "../src/client/index.ts";
+import { Answers, Client, decode, type Hex, type Reason, type Transport, Unsent } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Market } from "./market.ts";
 
@@ -50,27 +41,22 @@ test("the doctor passes a practice cluster, which has no warm-up", async () => {
   assert.match(await market.gavel("validator", "doctor", config), /skipped its warm-up/);
 });
 
-test("a bid that a slow validator holds at the close gets its receipt", async () => {
+test("a bid that a slow validator holds gets its receipt, though others refuse it meanwhile", async () => {
   const slow: Turn = (deliver) => sleep(2_000).then(deliver);
-  assert.equal((await meeting(slow).place(bid())).type, "acknowledged");
+  const funds = refusing("insufficient_funds");
+  assert.equal((await meeting(slow, funds, funds, funds).place(bid())).type, "acknowledged");
 });
 
-test("a bid that was taken before is not refused when it is placed again after the close", async () => {
-  const entry = bid();
-  assert.equal((await market.client.place(entry)).type, "acknowledged");
-  // After a real close validators wait until they know. Before it, some learn of the receipt a moment later.
-  for (const validator of market.cluster.members.map((member) => new Validator(market.cluster, pinned(member)))) {
-    while ((await validator.receipt(entry)).type !== "acknowledged") {
-      await sleep(50);
-    }
-  }
-  assert.equal((await meeting().place({ ...entry })).type, "acknowledged");
+test("a lack of funds is no refusal of an entry that an earlier run may have sent", async () => {
+  const [entry, funds] = [bid(), refusing("insufficient_funds")];
+  assert.deepEqual(await meeting(funds, funds).place({ ...entry }), { type: "unknown" });
+  assert.deepEqual(await meeting(funds, funds).place(entry), { type: "refused", reason: "insufficient_funds" });
 });
 
-test("no refusal stands while a validator may hold a copy, on a repeat either", async () => {
+test("no refusal that can pass stands while a validator may hold a copy, on a repeat either", async () => {
   const funds = refusing("insufficient_funds");
   for (const holder of [saying({ type: "pending" }), refusing("no_quorum"), failing(new Error("the reply was lost"))]) {
-    const [client, entry] = [meeting(holder, funds, funds), bid()];
+    const [client, entry] = [meeting(holder, funds, funds, funds, funds), bid()];
     assert.deepEqual(await client.place(entry), { type: "unknown" });
     assert.deepEqual(await client.place(entry), { type: "unknown" });
   }

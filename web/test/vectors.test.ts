@@ -134,6 +134,20 @@ test("a refusal is final only when 2q - n validators give it", async () => {
   assert.deepEqual(await refusedBy(2), { type: "refused", reason: "closed" });
 });
 
+test("the wait for a result outlasts an outage, and ends when a quorum does not know the auction", async () => {
+  const answering = (...rounds: number[]) => {
+    let asked = 0;
+    return new gavel.Client(cluster, () => async (_, path) => {
+      const status = path.includes("/result") ? rounds[Math.floor(asked++ / cluster.members.length)] : 0;
+      if (!status) {
+        throw new gavel.Unsent("it is down");
+      }
+      return { status, body: new TextEncoder().encode(JSON.stringify({ detail: `status ${status}` })) };
+    });
+  };
+  await assert.rejects(answering(0, 503, 404).result(auction), /status 404/);
+});
+
 test("no number of validators can answer with another auction", async () => {
   const listing = hexToBytes(vectors.listing);
   const { name, closeNs, lots } = decode(gavel.Listing, listing);

@@ -1,11 +1,11 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Cluster, Member } from "./cluster.ts";
-import type { Hex } from "./codec.ts";
+import { type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
 import { Rota } from "./rota.ts";
 import type { Entry } from "./sealer.ts";
-import { type Fate, type Transport, Validator } from "./validator.ts";
+import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
 import type { RevealedRow } from "./verify.ts";
 
 /** How long a read waits before more validators are asked as well. */
@@ -19,8 +19,6 @@ export class Client {
   private readonly rota: Rota;
   /** What `place` was given in this turn of the event loop, by auction and shard. */
   private readonly queued = new Map<string, Parcel[]>();
-  /** Entries that some validator may hold, which no later refusal can speak for. */
-  private readonly maybeTaken = new WeakSet<Entry>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -52,8 +50,8 @@ export class Client {
   }
 
   /**
-   * Offers the entry to validators until it has a receipt or 2q - n refuse it for the same reason. Their refusal stands
-   * only if no other validator may hold a copy. It is safe to repeat. Calls that are made together share a request.
+   * Offers the entry to validators until it has a receipt or 2q - n refuse it for the same reason. A reason that can
+   * pass, such as a lack of funds, stands only if no validator may hold a copy. It is safe to repeat. Calls that are made together share a request.
    */
   place(entry: Entry): Promise<Fate> {
     if (this.queued.size === 0) {
@@ -68,13 +66,16 @@ export class Client {
   private flush(): void {
     for (const parcels of this.queued.values()) {
       for (let from = 0; from < parcels.length; from += REQUEST_ENTRIES) {
-        new Delivery(this.cluster, this.rota, this.maybeTaken, parcels.slice(from, from + REQUEST_ENTRIES)).start();
+        new Delivery(this.cluster, this.rota, parcels.slice(from, from + REQUEST_ENTRIES)).start();
       }
     }
     this.queued.clear();
   }
 
-  /** Waits for every lot's result, for as long as the lots are sealed. It throws if the auction is cancelled. */
+  /**
+   * Waits for every lot's result, for as long as the lots are sealed or the validators are out of reach. It throws if the
+   * auction is cancelled or unknown.
+   */
   result(auction: Hex): Promise<LotResult[]> {
     return this.until(auction, (validator) => validator.result(auction, POLL_MS));
   }
@@ -89,7 +90,14 @@ export class Client {
 
   private async until<T>(auction: Hex, ask: (validator: Validator) => Promise<T | undefined>): Promise<T> {
     for (;;) {
-      const answer = await this.first(ask, POLL_MS + PATIENCE_MS);
+      const answer = await this.first(ask, POLL_MS + PATIENCE_MS).catch((failure: AggregateError) => {
+        // Fewer may all be behind the listing, while the rest are down.
+        const lasting = failure.errors.filter((error) => error instanceof Rejected || error instanceof Invalid);
+        if (lasting.length >= this.cluster.quorum) {
+          throw failure;
+        }
+        return undefined;
+      });
       if (answer !== undefined) {
         return answer;
       }

@@ -1,20 +1,18 @@
 import type { Cluster } from "./cluster.ts";
-import { check } from "./codec.ts";
 import type { Reason } from "./records.ts";
 import type { Rota } from "./rota.ts";
-import type { Entry } from "./sealer.ts";
+import { type Entry, untaken } from "./sealer.ts";
 import { type Fate, Unsent, type Validator } from "./validator.ts";
 
-/** One of them may be slow, or lie. */
-const CLAIM_VALIDATORS = 2;
-const CLAIM_MS = 9_000;
 const UNKNOWN: Fate = { type: "unknown" };
 const ABOUT_VALIDATOR: Reason[] = ["busy", "no_quorum", "not_ready"];
+/** After these the entry can never count, whoever has a copy. The other reasons can pass, as when the account is credited. */
+const FINAL: Reason[] = ["unknown_lot", "wrong_shard", "bad_signature", "bad_proof", "closed", "cancelled"];
 
 /** One entry on its way. */
 export class Parcel {
   settled = false;
-  /** What 2q - n validators have said. */
+  /** What 2q - n validators have said, if it is not final. */
   refusal: Reason | undefined;
   readonly refusers = new Map<Validator, Reason>();
 
@@ -38,11 +36,9 @@ export class Delivery {
   private readonly flying = new Set<Validator>();
   private timer: ReturnType<typeof setTimeout> | undefined;
 
-  /** @param maybeTaken entries that some validator may hold, which no later refusal can speak for */
   constructor(
     private readonly cluster: Cluster,
     private readonly rota: Rota,
-    private readonly maybeTaken: WeakSet<Entry>,
     private readonly parcels: Parcel[],
   ) {
     this.unasked = rota.validators;
@@ -60,10 +56,10 @@ export class Delivery {
     for (const validator of open.length > 0 ? this.unasked.splice(0, Math.min(count, room)) : []) {
       void this.offer(validator, open);
     }
-    // A refusal waits for every copy that is on its way.
+    // A refusal that is not final waits for every copy that is on its way.
     if (this.flying.size === 0 || this.parcels.every(({ settled }) => settled)) {
       clearTimeout(this.timer);
-      void this.finish();
+      this.finish();
     }
   }
 
@@ -97,38 +93,25 @@ export class Delivery {
   private hear(validator: Validator, parcel: Parcel, fate: Fate): void {
     // A validator that loses its quorum says so of entries that are already in a batch too.
     if (fate.type !== "refused" || fate.reason === "no_quorum") {
-      this.maybeTaken.add(parcel.entry);
+      untaken.delete(parcel.entry);
     }
     if (fate.type === "acknowledged") {
       parcel.settle(fate);
     } else if (fate.type === "refused" && !ABOUT_VALIDATOR.includes(fate.reason)) {
       parcel.refusers.set(validator, fate.reason);
       const same = [...parcel.refusers.values()].filter((reason) => reason === fate.reason);
-      parcel.refusal ??= same.length >= this.cluster.overlap ? fate.reason : undefined;
+      if (same.length >= this.cluster.overlap && FINAL.includes(fate.reason)) {
+        parcel.settle(fate);
+      } else if (same.length >= this.cluster.overlap) {
+        parcel.refusal ??= fate.reason;
+      }
     }
   }
 
-  private async finish(): Promise<void> {
-    const left = this.parcels.filter(({ settled }) => !settled);
-    // The close also turns away a bid that an earlier run of the program got into the cut.
-    await this.claim(left.filter(({ refusal }) => refusal === "closed"));
-    for (const parcel of left.filter(({ settled }) => !settled)) {
+  private finish(): void {
+    for (const parcel of this.parcels.filter(({ settled }) => !settled)) {
       const { refusal: reason, entry } = parcel;
-      parcel.settle(reason && !this.maybeTaken.has(entry) ? { type: "refused", reason } : UNKNOWN);
+      parcel.settle(reason && untaken.has(entry) ? { type: "refused", reason } : UNKNOWN);
     }
-  }
-
-  /** Settles those that are in the cut with their receipts. Validators answer once they know the cut. */
-  private async claim(parcels: Parcel[]): Promise<void> {
-    const entries = parcels.map(({ entry }) => entry);
-    const asked = [...(parcels[0]?.refusers.keys() ?? [])].slice(0, CLAIM_VALIDATORS).map(async (validator) => {
-      const fates = await validator.receipts(entries, CLAIM_MS);
-      parcels.forEach((parcel, at) => void (fates[at]?.type === "acknowledged" && parcel.settle(fates[at])));
-      check(
-        parcels.every(({ settled }) => settled),
-        "some have no receipt",
-      );
-    });
-    await Promise.any(asked).catch(() => undefined);
   }
 }

@@ -33,6 +33,9 @@ export interface Entry {
   bytes: Uint8Array;
 }
 
+/** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
+export const untaken = new WeakSet<Entry>();
+
 export interface Draft {
   /** The lot's position in the listing. */
   lot: number;
@@ -147,6 +150,8 @@ export class Sealer {
   private sign(front: Uint8Array, proof: Uint8Array): Entry {
     const slot = this.slot(front);
     const signature = ed25519.sign(hexToBytes(hash("entry-signature", slot, proof)), this.#seed);
-    return { auction: this.auction, shard: this.shard, slot, bytes: concatBytes(front, proof, signature) };
+    const entry = { auction: this.auction, shard: this.shard, slot, bytes: concatBytes(front, proof, signature) };
+    untaken.add(entry);
+    return entry;
   }
 }

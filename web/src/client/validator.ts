@@ -11,6 +11,7 @@ export const WIRE_TYPE = "application/vnd.gavel.wire";
 export const TIMEOUT_MS = 15_000;
 const ROWS_PER_PAGE = 64;
 const NOT_YET = 204;
+const SERVER_ERROR = 500;
 
 /** One request to one validator's process in a shard: a POST if it has a body. */
 export type Transport = (
@@ -28,11 +29,15 @@ export type Fate =
   /** There is no receipt, but the entry may be in the revealed set. */
   | { type: "unknown" };
 
+/** A validator's word that the request is at fault, so that asking again would not help. */
+export class Rejected extends Error {}
+
 function problem(status: number, body: Uint8Array): Error {
+  const Kind = status < SERVER_ERROR ? Rejected : Error;
   try {
-    return new Error(String(JSON.parse(new TextDecoder().decode(body)).detail));
+    return new Kind(String(JSON.parse(new TextDecoder().decode(body)).detail));
   } catch {
-    return new Error(`HTTP status ${status}`);
+    return new Kind(`HTTP status ${status}`);
   }
 }
 

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
@@ -9,6 +10,7 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
@@ -40,8 +42,12 @@ class LastInstructionTest extends Market {
 
         AuctionInfo auction = auction();
         withCluster(client -> Futures.await(Futures.all(client.bidding(auction.id(), auction.closeNs(), 0)
-                        .send(Entries.concat(List.of(late, gone, withoutRevision, back))))))
+                        .send(Entries.concat(List.of(late, gone, back))))))
                 .forEach(fate -> assertThat(fate.rank()).isPresent());
+        Fate unrevised = withCluster(client -> Futures.await(client.bidding(auction.id(), auction.closeNs(), 0)
+                .send(withoutRevision)
+                .getFirst()));
+        assertThat(unrevised).isEqualTo(new Fate.Refused(Reason.TOO_MANY_BIDS));
         ok("auction results --wait");
         assertThat(json("account winnings").findValuesAsText("price"))
                 .containsExactly("90.00", "90.00", "90.00", "190.00");

@@ -53,7 +53,7 @@ public final class Bidding {
     }
 
     /**
-     * Returns a fate for each entry, in order. None fails, and each completes within 13 s of the close.
+     * Returns a fate for each entry, in order. None fails, and each completes within 14 s of the close.
      * Sending the same bytes again is harmless, and gives a receipt again.
      */
     public List<CompletableFuture<Fate>> send(Entries entries) {

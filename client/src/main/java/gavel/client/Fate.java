@@ -30,7 +30,10 @@ public sealed interface Fate {
     @Tag(2)
     record Revealed(RevealedRow row, ProvedRow proof) implements Fate {}
 
-    /** The reason is true, or was then. It is still advice: a dishonest validator may have taken a copy. */
+    /**
+     * The reason is true, or was then. If it {@link Reason#isFinal is final}, the entry never counts. Otherwise no copy
+     * that this call sent is known to be out, but one that was kept can be taken later, unless the entry is withdrawn.
+     */
     @Tag(3)
     record Refused(Reason reason) implements Fate {}
 

@@ -14,7 +14,6 @@ import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -63,14 +62,6 @@ final class HttpErrands implements Errands {
                 listener::onNotice,
                 reply -> read(reply, listener),
                 _ -> listener.onFailure(link.isOpen()));
-    }
-
-    @Override
-    public void awaitReceipts(int validator, Entries entries, Duration wait, Consumer<List<Fate>> then) {
-        Call call = Call.post(Urls.receipts(auction) + "?waitMs=" + wait.toMillis(), slots(entries));
-        var _ = Futures.map(client.call(validator, shard, call), reply -> receipts(entries, reply.as(Answers.class)))
-                .exceptionally(_ -> List.of())
-                .thenAcceptAsync(then, links.loop());
     }
 
     @Override

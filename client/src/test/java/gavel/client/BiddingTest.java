@@ -6,6 +6,7 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.policy.Delivery;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
@@ -26,7 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,7 @@ class BiddingTest extends OnScriptedCluster {
         ERROR((_, asked) -> asked.fail(400, "no")),
         GARBAGE((_, asked) -> asked.reply("garbage")),
         TOO_FEW_ANSWERS((_, asked) -> asked.reply(Answers.all(0, new Answers.Pending()))),
-        PENDING((_, asked) -> asked.reply(Answers.all(1, new Answers.Pending()))),
+        PENDING((_, asked) -> asked.reply(Answers.all(asked.entries().count(), new Answers.Pending()))),
         TOO_FEW_VOTES((test, asked) -> asked.reply(test.servers.receipts(AUCTION, 1, asked.entries(), QUORUM - 1))),
         OTHER_AUCTION((test, asked) -> asked.reply(test.servers.receipts(Digest.ZERO, 1, asked.entries(), QUORUM))),
         BROKEN_SIGNATURE((test, asked) -> asked.reply(
@@ -129,9 +130,9 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
-    void aFastClockAndOneLiarDoNotStopABid() {
+    void aFastClockAndTheMostLiarsDoNotStopABid() {
         servers.script = asked -> {
-            if (asked.turn() == 0) {
+            if (asked.turn() < LIARS) {
                 refuse(asked, Reason.CLOSED);
             } else {
                 acknowledge(asked);
@@ -152,12 +153,8 @@ class BiddingTest extends OnScriptedCluster {
         servers.script = asked -> {
             if (asked.turn() == 0) {
                 failure.answer.accept(this, asked);
-            } else if (!asked.path().equals(Urls.receipts(AUCTION))) {
-                refuse(asked, Reason.CLOSED);
-            } else if (asked.turn() == 1) {
-                asked.reply(servers.receipts(AUCTION, 1, bid, QUORUM - 1));
-            } else if (asked.head().path().contains("waitMs")) {
-                asked.reply(servers.receipts(AUCTION, 1, bid, QUORUM));
+            } else {
+                asked.reply(servers.receipts(AUCTION, 1, bid, asked.turn() == 1 ? QUORUM - 1 : QUORUM));
             }
         };
         assertThat(send(bid, Duration.ZERO))
@@ -171,49 +168,54 @@ class BiddingTest extends OnScriptedCluster {
     @Test
     void aBidThatTheCutLacksIsNotCarriedRoundAllValidators() {
         servers.script = asked -> {
-            if (asked.path().equals(Urls.receipts(AUCTION))) {
-                asked.reply(Answers.all(1, new Answers.Pending()));
-            } else if (asked.turn() > 0) {
+            if (asked.turn() > 0) {
                 refuse(asked, Reason.CLOSED);
             }
         };
-        assertThat(send(bids(1), Duration.ZERO)).containsExactly(new Fate.Unknown());
+        assertThat(send(bids(1), Duration.ZERO)).containsExactly(new Fate.Refused(Reason.CLOSED));
         assertThat(servers.heard)
                 .filteredOn(asked -> asked.path().equals(Urls.entries(AUCTION)))
                 .hasSizeLessThan(SIZE);
     }
 
     @Test
-    void aReceiptThatFollowsOthersWordOfTheCloseIsTaken() {
-        AtomicBoolean answered = new AtomicBoolean();
-        servers.script = asked -> {
-            if (asked.path().equals(Urls.receipts(AUCTION))) {
-                asked.reply(Answers.all(1, new Answers.Pending()));
-                Asked first = servers.heard.element();
-                if (!answered.getAndSet(true)) {
-                    acknowledge(first);
-                }
-            } else if (asked.turn() > 0) {
-                refuse(asked, Reason.CLOSED);
-            }
-        };
-        assertThat(send(bids(1), Duration.ZERO)).singleElement().isInstanceOf(Fate.Acknowledged.class);
+    void aReceiptThatFollowsOthersRefusalsIsTaken() {
+        assertThat(refusedForFundsBefore(this::acknowledge)).isInstanceOf(Fate.Acknowledged.class);
     }
 
     @Test
-    void aRefusalThatFollowsOthersWordOfTheCloseEndsTheDoubt() {
-        AtomicBoolean answered = new AtomicBoolean();
+    void aRefusalThatFollowsOthersRefusalsEndsTheDoubt() {
+        assertThat(refusedForFundsBefore(asked -> refuse(asked, Reason.INSUFFICIENT_FUNDS)))
+                .isEqualTo(new Fate.Refused(Reason.INSUFFICIENT_FUNDS));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SILENCE", "HANGS_UP", "PENDING", "TOO_FEW_VOTES"})
+    void aLackOfFundsIsNoRefusalWhileACopyMayBeOut(Lie holder) {
+        assertThat(refusedForFundsBefore(asked -> holder.answer.accept(this, asked)))
+                .isEqualTo(new Fate.Unknown());
+    }
+
+    /** The first validator that is asked answers only when enough others have refused the bid to be believed. */
+    private Fate refusedForFundsBefore(ScriptedCluster.Script slow) {
+        List<Asked> held = new ArrayList<>();
+        AtomicInteger refusals = new AtomicInteger();
         servers.script = asked -> {
-            if (asked.path().equals(Urls.receipts(AUCTION))) {
-                asked.reply(Answers.all(1, new Answers.Pending()));
-                if (!answered.getAndSet(true)) {
-                    refuse(servers.heard.element(), Reason.CLOSED);
+            if (!asked.path().equals(Urls.entries(AUCTION))) {
+                asked.fail(503, "not scripted");
+            } else if (held.isEmpty()) {
+                held.add(asked);
+            } else {
+                refuse(asked, Reason.INSUFFICIENT_FUNDS);
+                if (refusals.incrementAndGet() == LIARS + 1) {
+                    var _ = asked.channel()
+                            .eventLoop()
+                            .schedule(() -> slow.answer(held.getFirst()), 100, TimeUnit.MILLISECONDS);
                 }
-            } else if (asked.turn() > 0) {
-                refuse(asked, Reason.CLOSED);
             }
         };
-        assertThat(send(bids(1), Duration.ZERO)).containsExactly(new Fate.Refused(Reason.CLOSED));
+        // A single bid would take the silence for an outage, and ask the others only slowly.
+        return send(bids(Delivery.BURST), LATER).getFirst();
     }
 
     @Test

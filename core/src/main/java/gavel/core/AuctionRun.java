@@ -21,8 +21,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
 import java.util.function.ToIntBiFunction;
+import java.util.function.ToLongBiFunction;
 
 /** One auction at one process, from its listing until its revealed set is on disk: lanes, close, opening and tally. */
 final class AuctionRun {
@@ -32,7 +32,7 @@ final class AuctionRun {
             KeyShare share,
             Results results,
             Consumer<Command> submit,
-            IntToLongFunction heldCents,
+            ToLongBiFunction<Auction, Integer> committedCents,
             ToIntBiFunction<Digest, Integer> takenOutside) {}
 
     private static final Duration TICK = Duration.ofMillis(100);
@@ -62,7 +62,7 @@ final class AuctionRun {
                 self,
                 () -> auction,
                 this::open,
-                shared.heldCents(),
+                account -> shared.committedCents().applyAsLong(auction, account),
                 owner -> shared.takenOutside().applyAsInt(listed.id(), owner),
                 this::advanceSoon,
                 this::onCertified);
@@ -96,6 +96,7 @@ final class AuctionRun {
     }
 
     void advance() {
+        lanes.followLedger();
         auction.cut(self.shard()).ifPresent(cut -> {
             closing.finish(Reason.CLOSED);
             lanes.cut(cut);

@@ -2,7 +2,6 @@ package gavel.core;
 
 import gavel.core.lane.BatchServer;
 import gavel.core.lane.Held;
-import gavel.core.lane.Request;
 import gavel.core.lane.Sender;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogMemory;
@@ -26,8 +25,6 @@ import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.api.Answers;
-import gavel.protocol.api.Limits;
-import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ledger;
@@ -60,6 +57,7 @@ public final class Validator {
     private final Recovery recovery;
     private final BatchServer batchServer;
     private final AuctionRun.Shared shared;
+    private final Intake intake;
     private final Map<Digest, AuctionRun> runs = new LinkedHashMap<>();
 
     /** Recovery's next step, while it waits for the log to catch up. */
@@ -77,7 +75,9 @@ public final class Validator {
         this.refill = new Refill(self, share, log, copier, runs::containsKey);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.batchServer = new BatchServer(self);
-        this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::heldCents, this::takenOutside);
+        this.shared =
+                new AuctionRun.Shared(self, share, results, log::submit, this::committedCents, this::takenOutside);
+        this.intake = new Intake(self, log, results, runs);
     }
 
     /** Marks a new data folder, so that a first start differs from a lost disk. */
@@ -176,7 +176,7 @@ public final class Validator {
 
     /** Takes a client's entries, and replies once each has a receipt or will not get one here soon. */
     public void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {
-        withRun(auction, entries.count(), reply, run -> run.lanes().submit(entries, sender, reply));
+        intake.submit(auction, entries, sender, reply);
     }
 
     /**
@@ -185,7 +185,7 @@ public final class Validator {
      * @param wait how long to hold the reply after the close, while any slot may still come to have one
      */
     public void receipts(Digest auction, List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
-        withRun(auction, slots.size(), reply, run -> run.lanes().receipts(slots, wait, sender, reply));
+        intake.receipts(auction, slots, wait, sender, reply);
     }
 
     /** An unsettled auction's batches, certified or not, in the order that they were stored, less the first {@code skipped}. */
@@ -197,9 +197,24 @@ public final class Validator {
     public long heldCents(int account) {
         long cents = 0;
         for (AuctionRun run : runs.values()) {
-            cents += run.isSettled() ? 0 : run.lanes().heldCents(account);
+            cents += run.isSettled() ? 0 : run.lanes().deposits().heldCents(account);
         }
         return cents;
+    }
+
+    /**
+     * How much of the account's funds in this auction is not free for a new deposit. A charge here also comes out of the
+     * funds for its deposits in other auctions, which are less if a payout waits before them.
+     */
+    private long committedCents(Auction auction, int account) {
+        long fundsCents = auction.bidders().fundsCents(account);
+        long leastCents = fundsCents;
+        for (AuctionRun run : runs.values()) {
+            if (run.auction().stage() == Stage.OPEN && run.lanes().deposits().heldCents(account) > 0) {
+                leastCents = Math.min(leastCents, run.auction().bidders().fundsCents(account));
+            }
+        }
+        return heldCents(account) + fundsCents - leastCents;
     }
 
     /** The room that a validator's lanes take in all the other auctions that are in memory. */
@@ -209,31 +224,6 @@ public final class Validator {
             taken += run.getKey().equals(auction) ? 0 : run.getValue().lanes().taken(owner);
         }
         return taken;
-    }
-
-    private void withRun(Digest auction, int count, Consumer<Answers> reply, Consumer<AuctionRun> action) {
-        if (count > Limits.ENTRIES) {
-            throw new IllegalArgumentException("a request has at most " + Limits.ENTRIES + " entries");
-        }
-        AuctionRun run = runs.get(auction);
-        if (run != null && run.isSealedEarlyBy(self.validator())) {
-            // "Closed" would be false, and the client should go elsewhere.
-            reply.accept(Answers.all(count, Request.refusal(Reason.NOT_READY)));
-        } else if (self.active() && run != null) {
-            action.accept(run);
-        } else {
-            reply.accept(Answers.all(count, Request.refusal(whyNoRun(auction))));
-        }
-    }
-
-    private Reason whyNoRun(Digest auction) {
-        if (!self.active()) {
-            return Reason.NOT_READY;
-        }
-        return log.ledger()
-                .ended(auction)
-                .map(ended -> ended.stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED)
-                .orElse(Reason.UNKNOWN_AUCTION);
     }
 
     private Optional<AuctionRun> run(Digest auction) {

@@ -34,6 +34,9 @@ public final class Delivery {
     /** A receipt can follow the close, and this machine's clock may be a little fast. */
     private static final long GRACE_NS = MILLISECONDS.toNanos(3_000);
 
+    /** A validator that has taken the entries holds them until the cut says whether they count, for 8 s at most. */
+    private static final long FOR_THE_CUT_NS = MILLISECONDS.toNanos(9_000);
+
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
     private static final long LISTING_LAG_NS = MILLISECONDS.toNanos(2_000);
 
@@ -51,7 +54,7 @@ public final class Delivery {
     private final Errands errands;
     private final Parcels parcels;
     private final long startNs;
-    private final long giveUpNs;
+    private final long closesAtNs;
     private final boolean burst;
     private final List<Attempt> flying = new ArrayList<>(1);
 
@@ -61,6 +64,7 @@ public final class Delivery {
     private ValidatorSet busy = ValidatorSet.NONE;
     private ValidatorSet refusers = ValidatorSet.NONE;
     private Timer timer = Timer.NONE;
+    private long graceNs = GRACE_NS;
     private int waves;
     private int turnedAway;
     private long askedNs;
@@ -123,13 +127,13 @@ public final class Delivery {
             route.heard(repliedNs);
             if (answers.answers().size() != asked.size()
                     || answers.certificates().size() > asked.size()) {
-                fail();
+                disbelieve();
             } else if (!asked.stream().allMatch(parcel -> parcel.fate().isDone())) {
                 errands.verify(answers.certificates(), valid -> {
                     if (valid) {
                         weigh(this, answers);
                     } else {
-                        fail();
+                        disbelieve();
                     }
                 });
             } else if (wave == 1 && repliedNs - servedNs < routes.roundTripNs()) {
@@ -159,6 +163,12 @@ public final class Delivery {
             route.used(-asked.size(), repliedNs);
         }
 
+        /** Its answer is false, so nothing says what it did with the entries. */
+        private void disbelieve() {
+            parcels.mayHaveBeenTaken();
+            fail();
+        }
+
         private void fail() {
             route.blame(Grade.FAILED, transport.monotonicNs());
             moveOn(this);
@@ -173,10 +183,10 @@ public final class Delivery {
         this.burst = parcels.size() >= BURST;
         this.startNs = transport.monotonicNs();
         this.servedNs = startNs;
-        this.giveUpNs = startNs + Math.max(0, untilCloseNs()) + GRACE_NS;
+        this.closesAtNs = startNs + Math.max(0, untilCloseNs());
     }
 
-    /** Gives each parcel a fate, within 13 s of the close. */
+    /** Gives each parcel a fate, within 14 s of the close. */
     public static void start(Routes routes, Errands errands, List<Parcel> parcels) {
         new Delivery(routes, errands, parcels).sendOne();
     }
@@ -303,12 +313,12 @@ public final class Delivery {
         noteTrouble();
         if (isInOutage()) {
             waitInOutage();
-        } else if (holders > 0 && untilCloseNs() <= 0) {
-            // The last batches' receipts wait for the cut, which a crowd of copies would delay.
-            schedule(LONG_NS / 2, this::sendOne);
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
             whenLate(LONG_NS, true);
+        } else if (holders > 0 && untilCloseNs() <= 0) {
+            // The last batches' receipts wait for the cut, which a crowd of copies would delay.
+            schedule(LONG_NS / 2, this::sendOne);
         } else if (!noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
             seek();
         }
@@ -428,7 +438,7 @@ public final class Delivery {
 
     private void schedule(long delayNs, Runnable action) {
         timer.cancel();
-        timer = transport.after(Math.max(0, Math.min(delayNs, giveUpNs - transport.monotonicNs())), action);
+        timer = transport.after(Math.max(0, Math.min(delayNs, closesAtNs + graceNs - transport.monotonicNs())), action);
     }
 
     private ValidatorSet asked() {
@@ -444,7 +454,11 @@ public final class Delivery {
     }
 
     private boolean isOver() {
-        boolean over = parcels.settle(!flying.isEmpty(), giveUpNs);
+        if (transport.monotonicNs() - closesAtNs >= graceNs
+                && flying.stream().anyMatch(attempt -> attempt.notices > 0)) {
+            graceNs = FOR_THE_CUT_NS;
+        }
+        boolean over = parcels.settle(!flying.isEmpty(), closesAtNs + graceNs);
         if (over) {
             timer.cancel();
         }

@@ -1,12 +1,10 @@
 package gavel.client.policy;
 
-import gavel.client.Fate;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,9 +37,6 @@ public interface Errands {
      * @param withinNs unless it is 0, a validator whose receipts now take longer says at once that it is busy
      */
     void submit(int validator, byte[] entries, long withinNs, Listener listener);
-
-    /** Asks for receipts and verifies them. The list is empty if the validator gave no sound answer. */
-    void awaitReceipts(int validator, Entries entries, Duration wait, Consumer<List<Fate>> then);
 
     /** Says whether all are valid. */
     void verify(List<CertifiedHeader> certificates, Consumer<Boolean> then);

@@ -13,9 +13,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One entry on its way, with what validators have said against it. */
 public final class Parcel {
-    /** The close needs only one other witness than a refuser and this machine's clock. */
-    private static final int WITNESSES_OF_CLOSE = 2;
-
     private final Entries entries;
     private final int index;
     private final CompletableFuture<Fate> fate = new CompletableFuture<>();
@@ -49,21 +46,14 @@ public final class Parcel {
         if (refusers.isEmpty()) {
             refusers = new EnumMap<>(Reason.class);
         }
-        refusers.put(reason, refusers(reason).with(validator));
-    }
-
-    /** The validators that have refused it for this reason. */
-    ValidatorSet refusers(Reason reason) {
-        return refusers.getOrDefault(reason, ValidatorSet.NONE);
+        refusers.put(reason, refusers.getOrDefault(reason, ValidatorSet.NONE).with(validator));
     }
 
     /** A reason that more validators gave than may lie. Those that gave another are no witnesses to it. */
-    Optional<Reason> believedReason(Cluster cluster, boolean closedByOwnClock) {
-        int overlap = cluster.overlap();
-        for (Reason reason : refusers.keySet()) {
-            boolean plausible = reason == Reason.CLOSED && closedByOwnClock;
-            if (refusers(reason).size() >= (plausible ? Math.min(WITNESSES_OF_CLOSE, overlap) : overlap)) {
-                return Optional.of(reason);
+    Optional<Reason> believedReason(Cluster cluster) {
+        for (Map.Entry<Reason, ValidatorSet> witnesses : refusers.entrySet()) {
+            if (witnesses.getValue().size() >= cluster.overlap()) {
+                return Optional.of(witnesses.getKey());
             }
         }
         return Optional.empty();

@@ -5,6 +5,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Receipt;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,11 +34,14 @@ final class Parcels {
         final List<Parcel> suspects = new ArrayList<>(0);
     }
 
+    /** How long a refusal waits for the other copies' answers. A validator holds an entry no longer during bidding. */
+    private static final long FOR_COPIES_NS = Duration.ofSeconds(5).toNanos();
+
     private final Routes routes;
     private final Errands errands;
     private List<Parcel> open;
 
-    /** Too late by others' word, while some validator that was asked had yet to answer or may have taken them. */
+    /** Refused for a reason that is not final, and sent no further, while a request with a copy is still out. */
     private final List<Parcel> doubted = new ArrayList<>(0);
 
     /** Whether some validator may have put the entries in a batch without saying so. */
@@ -72,6 +76,7 @@ final class Parcels {
                     boolean sound = receipt.names(errands.auction(), errands.shard(), parcel.leaf());
                     found.served |= sound && parcel.fate().complete(new Fate.Acknowledged(receipt));
                     found.failed |= !sound;
+                    maybeTaken |= !sound;
                 }
                 case Answers.Pending _ -> found.pending = true;
                 case Answers.Refused(Reason reason, int hintMs)
@@ -107,37 +112,45 @@ final class Parcels {
     }
 
     /**
-     * Settles each entry that needs no more tries, here or through {@link LateReceipts}, and says whether that was all.
+     * Settles each entry that needs no more tries, and says whether that was all. A refusal that is not final counts only
+     * if no copy may have been taken.
      *
-     * @param flying whether a request is still out, whose receipt may come until {@code giveUpNs}
+     * @param flying whether a request is still out
      */
     boolean settle(boolean flying, long giveUpNs) {
         Transport transport = routes.transport();
-        long nowNs = transport.monotonicNs();
-        boolean outOfTime = nowNs - giveUpNs >= 0 || transport.isClosed();
+        boolean outOfTime = transport.monotonicNs() - giveUpNs >= 0 || transport.isClosed();
         List<Parcel> left = new ArrayList<>(0);
-        List<Parcel> doubtful = new ArrayList<>(0);
+        int doubtedBefore = doubted.size();
         for (Parcel parcel : open) {
             if (parcel.fate().isDone()) {
                 continue;
             }
-            Optional<Reason> refusal = parcel.believedReason(routes.cluster(), errands.closeNs() <= transport.wallNs());
-            if (refusal.equals(Optional.of(Reason.CLOSED)) && (maybeTaken || flying)) {
-                doubtful.add(parcel);
-            } else if (refusal.isPresent() || outOfTime) {
-                parcel.fate().complete(refusal.<Fate>map(Fate.Refused::new).orElseGet(Fate.Unknown::new));
+            Optional<Reason> refusal = parcel.believedReason(routes.cluster());
+            if (refusal.filter(Reason::isFinal).isPresent()) {
+                parcel.fate().complete(new Fate.Refused(refusal.get()));
+            } else if (refusal.isPresent()) {
+                doubted.add(parcel);
+            } else if (outOfTime) {
+                parcel.fate().complete(new Fate.Unknown());
             } else {
                 left.add(parcel);
             }
         }
         open = left;
-        if (!flying && !maybeTaken) {
-            doubted.forEach(parcel -> parcel.fate().complete(new Fate.Refused(Reason.CLOSED)));
-        }
-        if (!doubtful.isEmpty()) {
-            doubted.addAll(doubtful);
-            new LateReceipts(routes, errands, doubtful).ask(flying ? giveUpNs : nowNs);
+        if (!flying || transport.isClosed()) {
+            endDoubts(flying || maybeTaken);
+        } else if (doubtedBefore == 0 && !doubted.isEmpty()) {
+            var _ = transport.after(FOR_COPIES_NS, () -> endDoubts(true));
         }
         return left.isEmpty();
+    }
+
+    private void endDoubts(boolean copyMayBeOut) {
+        for (Parcel parcel : doubted) {
+            Reason reason = parcel.believedReason(routes.cluster()).orElseThrow();
+            parcel.fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Refused(reason));
+        }
+        doubted.clear();
     }
 }

@@ -4,8 +4,7 @@
  * so the simulator runs them against real validators. One thread runs all those of a client.
  *
  * <ul>
- *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Parcels} weighs the answers, and
- *       {@code LateReceipts} asks after the close.
+ *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Parcels} weighs the answers.
  *   <li>{@code Routes} is the one table of what a client knows about each validator, and ranks them.
  *   <li>{@code Patience} says how long a notice and a receipt may take.
  *   <li>{@code Upkeep} opens connections before they are needed, and keeps them alive.

@@ -27,6 +27,9 @@ final class Admission {
     /** A lane whose receipts are this late takes no more, so that its clients go elsewhere. */
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
 
+    /** Heartbeats take about so long, so peers' clocks seem that far behind. */
+    private static final long SEEMS_BEHIND_NS = Duration.ofMillis(50).toNanos();
+
     private final Self self;
     private final Supplier<Auction> auction;
     private final Replica replica;
@@ -38,6 +41,7 @@ final class Admission {
     private final Ticker ticker;
     private final Suspects suspects;
     private final EntryQueue queue;
+    private final UnrevisedChanges unrevised;
 
     Admission(
             Self self,
@@ -47,6 +51,7 @@ final class Admission {
             Receipts receipts,
             Lookups lookups,
             Allotment allotment,
+            BookBarrier barrier,
             BooleanSupplier open,
             Ticker ticker) {
         this.self = self;
@@ -60,6 +65,10 @@ final class Admission {
         this.ticker = ticker;
         this.suspects = new Suspects(self.host());
         this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
+        this.unrevised = new UnrevisedChanges(barrier, sound -> {
+            queue.putBack(sound);
+            advance();
+        });
     }
 
     EntryQueue queue() {
@@ -80,11 +89,10 @@ final class Admission {
             EntryQueue.Arrival arrival =
                     new EntryQueue.Arrival(entry, entry.leaf(0), source, request.seat(i), nowNs, false);
             if (!awaitElsewhere(arrival)) {
-                Optional<Reason> refusal = open.getAsBoolean()
-                        ? objection(bidders, account, entry.lot(0))
-                                .or(() -> source.changes() ? obstacle : obstacleToBids)
-                        : obstacle;
-                refusal.ifPresentOrElse(arrival.seat()::refuse, () -> queue.add(arrival));
+                objection(bidders, account, entry.lot(0))
+                        .filter(reason -> reason.isFinal() || open.getAsBoolean())
+                        .or(() -> source.changes() ? obstacle : obstacleToBids)
+                        .ifPresentOrElse(reason -> turnAway(arrival, reason), () -> queue.add(arrival));
             }
         }
         advance();
@@ -96,7 +104,7 @@ final class Admission {
             obstacle()
                     .ifPresent(reason -> queue.drain(arrival -> {
                         if (!awaitElsewhere(arrival)) {
-                            arrival.seat().refuse(reason);
+                            turnAway(arrival, reason);
                         }
                     }));
             queue.checkBetweenTicks();
@@ -121,7 +129,9 @@ final class Admission {
             EntryQueue.Arrival arrival = next.get().arrival();
             if (places.containsKey(arrival.leaf())) {
                 waiting.add(next.get());
-            } else if (!awaitElsewhere(arrival) && admit(next.get(), members.size(), free)) {
+            } else if (!awaitElsewhere(arrival)
+                    && !unrevised.setAside(next.get())
+                    && admit(next.get(), members.size(), free)) {
                 places.put(arrival.leaf(), members.size());
                 members.add(next.get());
                 waiting.add(next.get());
@@ -157,7 +167,7 @@ final class Admission {
     /** Why this process's lane takes nothing for now. */
     private Optional<Reason> obstacle() {
         if (!open.getAsBoolean()) {
-            return Optional.of(auction.get().stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED);
+            return Optional.of(whyOver());
         }
         if (receipts.isCutOff()) {
             return Optional.of(Reason.NO_QUORUM);
@@ -165,6 +175,24 @@ final class Admission {
         return receipts.ownAgeNs() >= STALLED_NS || proposer.roomLeft() <= 0
                 ? Optional.of(Reason.BUSY)
                 : Optional.empty();
+    }
+
+    private Reason whyOver() {
+        if (auction.get().stage() == Stage.CANCELLED) {
+            return Reason.CANCELLED;
+        }
+        long shardsTimeNs = self.host().wallNs() + self.liveness().medianClockAheadNs() + SEEMS_BEHIND_NS;
+        // If only this clock has reached the close, the client has no time to wait here.
+        return replica.isCut() || shardsTimeNs >= auction.get().listing().closeNs() ? Reason.CLOSED : Reason.NOT_READY;
+    }
+
+    /** Only the cut can say that an entry is too late, since another lane may have a copy. */
+    private void turnAway(EntryQueue.Arrival arrival, Reason reason) {
+        if (reason == Reason.CLOSED) {
+            lookups.askOfTheCut(arrival.entry().slot(replica.auction(), self.shard(), 0), arrival.seat());
+        } else {
+            arrival.seat().refuse(reason);
+        }
     }
 
     private boolean admit(EntryQueue.Sound sound, int index, int free) {
@@ -193,8 +221,7 @@ final class Admission {
             switch (miss) {
                 case OVERDUE -> proposeCopy(arrival);
                 case STALLED -> arrival.seat().pending();
-                case EXCLUDED ->
-                    lookups.askOfTheCut(arrival.entry().slot(replica.auction(), self.shard(), 0), arrival.seat());
+                case EXCLUDED -> turnAway(arrival, Reason.CLOSED);
             }
         });
     }

@@ -4,6 +4,7 @@ import gavel.core.Self;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Bidders;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,21 +29,21 @@ final class Allotment {
     private final Book book;
     private final Room room;
     private final ChangeRoom changeRoom;
-    private final IntToLongFunction heldCents;
+    private final IntToLongFunction committedCents;
     private final UncountedEntries uncounted;
 
     private @Nullable Census census;
     private long countedNs;
     private long backlogNs;
 
-    /** @param heldCents what an account has put down in all unsettled auctions, as this process sees it */
-    Allotment(Self self, Supplier<Bidders> bidders, Book book, IntToLongFunction heldCents) {
+    /** @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need */
+    Allotment(Self self, Supplier<Bidders> bidders, Book book, IntToLongFunction committedCents) {
         this.self = self;
         this.bidders = bidders;
         this.book = book;
         this.room = new Room(Limits.entriesPerOwner(self));
         this.changeRoom = new ChangeRoom(Limits.entriesPerOwner(self));
-        this.heldCents = heldCents;
+        this.committedCents = committedCents;
         this.uncounted = new UncountedEntries(self.cluster().size());
     }
 
@@ -69,10 +70,8 @@ final class Allotment {
     Optional<Reason> admit(EntryQueue.Sound sound, int index, int free) {
         int account = sound.arrival().source().account();
         Entries entry = sound.arrival().entry();
-        long freed =
-                entry.change(0).map(change -> book.freedCents(account, change)).orElse(0L);
-        Optional<Reason> refusal = book.counts(sound.slot()) ? Optional.empty() : overreach(account, entry, freed);
-        if (refusal.isEmpty() && !findRoom(sound, freed, weight(index), free)) {
+        Optional<Reason> refusal = overreach(account, entry, sound.slot());
+        if (refusal.isEmpty() && !findRoom(sound, freedCents(account, entry), weight(index), free)) {
             return Optional.of(Reason.BUSY);
         }
         if (refusal.isEmpty()) {
@@ -108,7 +107,9 @@ final class Allotment {
         int account = sound.arrival().source().account();
         Entries entry = sound.arrival().entry();
         boolean isWithdrawal = entry.isWithdrawal(0);
-        double stake = stake(account, entry.depositCents(0), isWithdrawal ? freedCents : 0);
+        // A change that is already overridden holds nothing, whatever deposit it names.
+        long depositCents = Math.min(entry.depositCents(0), freedCents + book.addedCents(account, entry, 0));
+        double stake = stake(account, depositCents, isWithdrawal ? freedCents : 0);
         if (entry.change(0).isPresent()) {
             // A copy frees nothing, since the book has already counted it, but the first may be in a dead lane.
             boolean mayMatter = freedCents > 0 || book.counts(sound.slot());
@@ -148,15 +149,29 @@ final class Allotment {
         return census;
     }
 
-    private Optional<Reason> overreach(int account, Entries entry, long freed) {
-        long free = bidders.get().fundsCents(account) - heldCents.applyAsLong(account) + freed;
+    private long freedCents(int account, Entries entry) {
+        return entry.change(0).map(change -> book.freedCents(account, change)).orElse(0L);
+    }
+
+    /** What the account's limits and funds have against the entry, by the book. It changes nothing. */
+    Optional<Reason> overreach(int account, Entries entry, Digest slot) {
+        if (book.counts(slot)) {
+            return Optional.empty();
+        }
+        if (UnrevisedChanges.isUnrevised(entry)
+                && book.isChanged(account, entry.replaces(0).orElseThrow())) {
+            // Its sender is of a release that knows no nearer reason.
+            return Optional.of(Reason.TOO_MANY_BIDS);
+        }
+        long freed = freedCents(account, entry);
+        long free = bidders.get().fundsCents(account) - committedCents.applyAsLong(account);
         int left = Limits.ENTRIES_PER_ACCOUNT - book.entryCount(account);
         // At its limit an account can still take back a bid that holds money, and replace as many as it may have.
         boolean frees = freed > 0 && (entry.isWithdrawal(0) || left > -Limits.ENTRIES_PER_ACCOUNT);
         if (left <= 0 && !frees) {
             return Optional.of(Reason.TOO_MANY_BIDS);
         }
-        if (entry.depositCents(0) > Math.max(free, 0)) {
+        if (book.addedCents(account, entry, 0) > Math.max(free, 0)) {
             return Optional.of(Reason.INSUFFICIENT_FUNDS);
         }
         return frees || uncounted.allowsMore(account, left) ? Optional.empty() : Optional.of(Reason.BUSY);

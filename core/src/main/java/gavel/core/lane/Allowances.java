@@ -31,12 +31,13 @@ final class Allowances {
             case LaneMessage.AskAcks ask -> ask.batches().size() * Limits.SIGNATURE_COST;
             case LaneMessage.AskCertificates ask -> ask.batches().size();
             case LaneMessage.Have have -> have.heights().size();
+            case LaneMessage.TipsAre tips -> tips.heights().size();
             case LaneMessage.Vouch vouch -> vouch.heights().size();
             case LaneMessage.Certified certified -> certified.bundle().signatures() * Limits.SIGNATURE_COST;
             case LaneMessage.Sealed sealed -> cost(sealed.report().claims());
             case LaneMessage.ProposeCut proposed -> cost(proposed.cut());
             case LaneMessage.Attested attested -> cost(attested.proof().cut());
-            case LaneMessage.Fetch _, LaneMessage.Batches _, LaneMessage.AttestCut _ -> 0;
+            case LaneMessage.AskTips _, LaneMessage.Fetch _, LaneMessage.Batches _, LaneMessage.AttestCut _ -> 0;
         };
     }
 

@@ -8,60 +8,67 @@ import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One process's running view of an auction: where each well-signed slot is, and what each account has put down. It
  * counts a slot once. It only advises an entry validator; the close entry is judged from the cut alone.
+ *
+ * <p>Of a bid and its changes only one can stand, so together they hold the largest deposit of those that may.
  */
 final class Book {
     record Location(LaneId lane, int batch, int index) {}
 
-    /** A bidder chooses the slot, and so the hash code. Among equal ones a map can still search by this order. */
-    private record Claim(int account, Digest slot) implements Comparable<Claim> {
+    /** A change that the cut may leave out. It frees nothing, and holds what it would add. */
+    private record Doubt(int account, Digest original, int revision, int slot) implements Comparable<Doubt> {
+        private static final Comparator<Doubt> ORDER = Comparator.comparingInt(Doubt::account)
+                .thenComparing(Doubt::original)
+                .thenComparingInt(Doubt::revision)
+                .thenComparingInt(Doubt::slot);
+
         @Override
-        public int compareTo(Claim other) {
-            return account != other.account ? Integer.compare(account, other.account) : slot.compareTo(other.slot);
+        public int compareTo(Doubt other) {
+            return ORDER.compare(this, other);
         }
-    }
-
-    /** One bid's changes. */
-    private static final class Revisions {
-        int highest = -1;
-
-        /** The number of the slot with the highest revision. */
-        int latest;
-
-        /** Whether that one has been counted, and not only held. */
-        boolean certain;
-
-        /** The deposits of lower revisions, which stay held until it is certain. */
-        long overriddenCents;
     }
 
     /** A position in {@link #batches}, plus one, over the entry's index; or 0 while the slot is in no firm batch. */
     private static final int LOCATION = 0;
 
     private static final int ACCOUNT = 1;
+
+    /** What the slot holds now. */
     private static final int DEPOSIT = 2;
+
+    /** The one column of {@link #changed}: the highest revision, over its slot with the largest deposit. */
+    private static final int LATEST = 0;
 
     /** Above any balance, and far enough below overflow that views can be added up. */
     private static final long MAX_HELD_CENTS = 1L << 55;
 
+    private final long salt;
     private final SlotTable slots;
+
+    /** By {@link #claim}. The bid itself may come later, or never. */
+    private final SlotTable changed;
+
+    private final NavigableSet<Doubt> doubts = new TreeSet<>();
     private final List<BatchHeader> batches = new ArrayList<>();
-    private final Set<Claim> aheadOfTheirBids = new HashSet<>();
-    private final Map<Claim, Revisions> changed = new HashMap<>();
     private long[] heldCents = new long[0];
     private int[] entryCounts = new int[0];
+    private int[] changeCounts = new int[0];
 
+    /** @param salt secret from bidders */
     Book(long salt) {
-        slots = new SlotTable(DEPOSIT + 1, salt);
+        this.salt = salt;
+        this.slots = new SlotTable(DEPOSIT + 1, salt);
+        this.changed = new SlotTable(LATEST + 1, salt);
     }
 
     long heldCents(int account) {
@@ -72,19 +79,40 @@ final class Book {
         return account < entryCounts.length ? entryCounts[account] : 0;
     }
 
+    /** How many of the account's changes have been counted. It is empty while one is only held. */
+    OptionalInt changeCount(int account) {
+        return doubts.subSet(firstDoubt(account), firstDoubt(account + 1)).isEmpty()
+                ? OptionalInt.of(account < changeCounts.length ? changeCounts[account] : 0)
+                : OptionalInt.empty();
+    }
+
     boolean counts(Digest slot) {
         return slots.find(slot) != SlotTable.ABSENT;
     }
 
-    /** What this change would free for the account. */
+    /** Whether some change to this bid has been counted or is held. */
+    boolean isChanged(int account, Digest original) {
+        return highestRevision(account, original) >= 0
+                || !doubtsBelow(account, original, Integer.MAX_VALUE).isEmpty();
+    }
+
+    /** The deposit that this change would take the place of. */
     long freedCents(int account, Change change) {
-        int number = slots.find(change.original());
-        long cents =
-                number != SlotTable.ABSENT && slots.get(number, ACCOUNT) == account ? slots.get(number, DEPOSIT) : 0;
-        Revisions earlier = changed.get(new Claim(account, change.original()));
-        return earlier == null || earlier.highest >= change.revision()
-                ? cents
-                : cents + earlier.overriddenCents + slots.get(earlier.latest, DEPOSIT);
+        return change.revision() > highestRevision(account, change.original())
+                ? heldCents(account, change.original())
+                : 0;
+    }
+
+    /** How much more the account would hold with this new entry. */
+    long addedCents(int account, Entries entries, int index) {
+        long depositCents = entries.depositCents(index);
+        Change change = entries.change(index).orElse(null);
+        if (change == null) {
+            return depositCents;
+        }
+        return change.revision() < highestRevision(account, change.original())
+                ? 0
+                : Math.max(0, depositCents - heldCents(account, change.original()));
     }
 
     Optional<Location> locate(Digest slot) {
@@ -109,63 +137,103 @@ final class Book {
 
     /** Counts a well-signed entry unless its slot has been, and returns the slot's number. */
     int count(Digest slot, int account, Entries entries, int index) {
-        int number = hold(slot, account, entries, index);
-        entries.change(index).ifPresent(change -> apply(account, change));
+        int known = slots.size();
+        int number = slots.add(slot);
+        Change change = entries.change(index).orElse(null);
+        if (number >= known) {
+            open(number, account);
+        } else if (change == null || !doubts.remove(new Doubt(account, change.original(), change.revision(), number))) {
+            return number;
+        }
+        long depositCents = highestRevision(account, slot) < 0 ? entries.depositCents(index) : 0;
+        if (change == null) {
+            setDeposit(number, depositCents);
+        } else {
+            apply(account, change, number, depositCents);
+        }
         return number;
     }
 
-    /** The same, but the deposit that the entry withdraws or replaces stays held. */
-    int hold(Digest slot, int account, Entries entries, int index) {
-        int known = slots.size();
-        int number = slots.add(slot);
-        if (number < known) {
-            return number;
+    /** The same for an entry that the cut may leave out, so the deposit that it withdraws or replaces stays held. */
+    void hold(Digest slot, int account, Entries entries, int index) {
+        Change change = entries.change(index).orElse(null);
+        if (change == null) {
+            count(slot, account, entries, index);
+        } else if (!counts(slot)) {
+            int number = slots.add(slot);
+            open(number, account);
+            if (change.revision() >= highestRevision(account, change.original())) {
+                setDeposit(number, addedCents(account, entries, index));
+                doubts.add(new Doubt(account, change.original(), change.revision(), number));
+            }
         }
+    }
+
+    private void open(int number, int account) {
         if (account >= heldCents.length) {
             heldCents = Arrays.copyOf(heldCents, 2 * account + 1);
             entryCounts = Arrays.copyOf(entryCounts, heldCents.length);
+            changeCounts = Arrays.copyOf(changeCounts, heldCents.length);
         }
         entryCounts[account]++;
         slots.set(number, ACCOUNT, account);
-        if (aheadOfTheirBids.isEmpty() || !aheadOfTheirBids.remove(new Claim(account, slot))) {
-            long deposit = Math.min(entries.depositCents(index), MAX_HELD_CENTS - heldCents[account]);
-            slots.set(number, DEPOSIT, deposit);
-            heldCents[account] += deposit;
-        }
-        entries.change(index).ifPresent(change -> revise(account, change, number));
-        return number;
     }
 
-    private void revise(int account, Change change, int number) {
-        Revisions revisions = revisions(account, change);
-        if (change.revision() > revisions.highest) {
-            revisions.overriddenCents += revisions.highest < 0 ? 0 : takeDeposit(revisions.latest);
-            revisions.highest = change.revision();
-            revisions.latest = number;
-            revisions.certain = false;
-        } else if (change.revision() < revisions.highest) {
-            revisions.overriddenCents += takeDeposit(number);
+    private void apply(int account, Change change, int number, long depositCents) {
+        Digest original = change.original();
+        int highest = highestRevision(account, original);
+        changeCounts[account]++;
+        setDeposit(number, 0);
+        if (change.revision() > highest
+                || (change.revision() == highest && depositCents > heldCents(account, original))) {
+            holder(account, original).ifPresent(old -> setDeposit(old, 0));
+            Set<Doubt> overridden = doubtsBelow(account, original, change.revision());
+            overridden.forEach(doubt -> setDeposit(doubt.slot(), 0));
+            overridden.clear();
+            changed.set(
+                    changed.add(claim(account, original)), LATEST, (long) change.revision() << Integer.SIZE | number);
+            setDeposit(number, depositCents);
         }
     }
 
-    private void apply(int account, Change change) {
-        free(account, change.original());
-        Revisions revisions = revisions(account, change);
-        revisions.certain |= change.revision() == revisions.highest;
-        if (revisions.certain) {
-            heldCents[account] -= revisions.overriddenCents;
-            revisions.overriddenCents = 0;
-        }
+    /** What the bid holds, by itself or by a change that has been counted. */
+    private long heldCents(int account, Digest original) {
+        OptionalInt holder = holder(account, original);
+        return holder.isPresent() ? slots.get(holder.getAsInt(), DEPOSIT) : 0;
     }
 
-    private Revisions revisions(int account, Change change) {
-        return changed.computeIfAbsent(new Claim(account, change.original()), _ -> new Revisions());
+    private OptionalInt holder(int account, Digest original) {
+        int claim = changed.find(claim(account, original));
+        int number = claim == SlotTable.ABSENT ? slots.find(original) : (int) changed.get(claim, LATEST);
+        return number != SlotTable.ABSENT && slots.get(number, ACCOUNT) == account
+                ? OptionalInt.of(number)
+                : OptionalInt.empty();
     }
 
-    private long takeDeposit(int number) {
-        long cents = slots.get(number, DEPOSIT);
-        slots.set(number, DEPOSIT, 0);
-        return cents;
+    /** Of the changes that have been counted, or -1. */
+    private int highestRevision(int account, Digest original) {
+        int claim = changed.size() == 0 ? SlotTable.ABSENT : changed.find(claim(account, original));
+        return claim == SlotTable.ABSENT ? -1 : (int) (changed.get(claim, LATEST) >>> Integer.SIZE);
+    }
+
+    /** A change acts only on its own account's bid. Without the salt, nobody can name a slot to pass for another account. */
+    private Digest claim(int account, Digest original) {
+        return new Digest(original.w0(), original.w1(), original.w2(), original.w3() + account * (salt | 1));
+    }
+
+    private Set<Doubt> doubtsBelow(int account, Digest original, int revision) {
+        return doubts.subSet(new Doubt(account, original, 0, 0), new Doubt(account, original, revision, 0));
+    }
+
+    private static Doubt firstDoubt(int account) {
+        return new Doubt(account, Digest.ZERO, 0, 0);
+    }
+
+    private void setDeposit(int number, long cents) {
+        int account = (int) slots.get(number, ACCOUNT);
+        heldCents[account] -= slots.get(number, DEPOSIT);
+        slots.set(number, DEPOSIT, Math.min(cents, MAX_HELD_CENTS - heldCents[account]));
+        heldCents[account] += slots.get(number, DEPOSIT);
     }
 
     private void place(int number, BatchHeader header, int index) {
@@ -179,14 +247,5 @@ final class Book {
 
     private static boolean isSameBatch(BatchHeader one, BatchHeader other) {
         return one.number() == other.number() && one.lane().equals(other.lane());
-    }
-
-    private void free(int account, Digest slot) {
-        int number = slots.find(slot);
-        if (number == SlotTable.ABSENT) {
-            aheadOfTheirBids.add(new Claim(account, slot));
-        } else if (slots.get(number, ACCOUNT) == account) {
-            heldCents[account] -= takeDeposit(number);
-        }
     }
 }

@@ -28,8 +28,12 @@ final class EntryQueue {
     record Arrival(
             Entries entry, Digest leaf, Suspects.Source source, Request.Seat seat, long arrivedNs, boolean hasWaited) {}
 
-    /** An entry whose signature and proof are good. */
-    record Sound(Arrival arrival, Digest slot) {}
+    /**
+     * An entry whose signature and proof are good.
+     *
+     * @param bookIsCurrent whether the book is known to have every entry that had a receipt when this one came
+     */
+    record Sound(Arrival arrival, Digest slot, boolean bookIsCurrent) {}
 
     record Verdict(Arrival arrival, Scrutiny.Finding finding) {}
 
@@ -61,6 +65,14 @@ final class EntryQueue {
         } else {
             unchecked.add(arrival.source(), arrival);
         }
+    }
+
+    /** Takes back an entry that has waited for the book, as if it had just come. */
+    void putBack(Sound sound) {
+        Arrival old = sound.arrival();
+        Arrival fresh =
+                new Arrival(old.entry(), old.leaf(), old.source(), old.seat(), host.monotonicNs(), old.hasWaited());
+        checked.add(fresh.source(), new Sound(fresh, sound.slot(), true));
     }
 
     /** A job has a fixed cost of many entries, so a second one starts only when it is full. */
@@ -158,7 +170,7 @@ final class EntryQueue {
             suspects.wasted(arrival.source());
             arrival.seat().refuse(finding.flaw().get());
         } else {
-            checked.add(arrival.source(), new Sound(arrival, finding.slot()));
+            checked.add(arrival.source(), new Sound(arrival, finding.slot(), false));
         }
     }
 }

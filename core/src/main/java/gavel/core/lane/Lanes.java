@@ -51,6 +51,9 @@ public final class Lanes {
     private final Inheritance inheritance;
     private final Book book;
     private final Allotment allotment;
+    private final Bookkeeper bookkeeper;
+    private final BookBarrier barrier;
+    private final Deposits deposits;
     private final Vouchers vouchers;
     private final Checker checker;
     private final StalledBatches stalled;
@@ -64,7 +67,7 @@ public final class Lanes {
 
     /**
      * @param open whether this process may vote now: recovered, not sealed, and before the close by its clock
-     * @param allHeldCents what an account has put down in all unsettled auctions
+     * @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need
      * @param takenElsewhere the room that a validator's lanes take in other auctions
      * @param onFirm called when more batches are firm
      * @param onCertified called when there may be more certificates
@@ -73,7 +76,7 @@ public final class Lanes {
             Self self,
             Supplier<Auction> auction,
             BooleanSupplier open,
-            IntToLongFunction allHeldCents,
+            IntToLongFunction committedCents,
             IntUnaryOperator takenElsewhere,
             Runnable onFirm,
             Runnable onCertified) {
@@ -94,12 +97,14 @@ public final class Lanes {
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         this.book = new Book(self.host().random().nextLong());
-        this.allotment = new Allotment(self, bidders, book, allHeldCents);
-        Bookkeeper bookkeeper = new Bookkeeper(self, bidders, book, allotment);
+        this.allotment = new Allotment(self, bidders, book, committedCents);
+        this.bookkeeper = new Bookkeeper(self, bidders, book, allotment);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
         this.lookups = new Lookups(self, replica, book, receipts, checker);
+        this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
+        this.deposits = new Deposits(self, bidders, replica, book, allotment, barrier);
     }
 
     public FirmLanes firm() {
@@ -115,9 +120,8 @@ public final class Lanes {
         return new Tips(replica, repair, inbox, auction.get().listing().closeNs());
     }
 
-    /** What the account has put down in this auction, as this process sees it. */
-    public long heldCents(int account) {
-        return book.heldCents(account);
+    public Deposits deposits() {
+        return deposits;
     }
 
     /** The room that a validator's lanes take in this auction. */
@@ -136,13 +140,17 @@ public final class Lanes {
             Proposer proposer = new Proposer(self, replica);
             owner = new Owner(
                     proposer,
-                    new Admission(self, auction, replica, proposer, receipts, lookups, allotment, open, ticker));
+                    new Admission(
+                            self, auction, replica, proposer, receipts, lookups, allotment, barrier, open, ticker));
         }
-        owner.admission()
-                .submit(
-                        entries,
-                        sender,
-                        new Request(entries.count(), reply).noticing(self.host().monotonicNs(), sender));
+        Optional<Consumer<Answers>> taken =
+                open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
+        if (taken.isEmpty()) {
+            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
+            return;
+        }
+        Request request = new Request(entries.count(), taken.get());
+        owner.admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
     }
 
     /** Only a question after the close may wait for its slot. Until then anyone could fill the room. */
@@ -173,6 +181,8 @@ public final class Lanes {
             }
             case LaneMessage.Certified certified -> onCertified(sender, certified);
             case LaneMessage.Batches batches -> repair.onBatches(sender, batches);
+            case LaneMessage.AskTips ask -> barrier.onAsk(sender, ask.question());
+            case LaneMessage.TipsAre tips -> barrier.onTips(sender, tips);
             case LaneMessage.Vouch vouch -> vouchers.onVouch(sender, vouch);
             case LaneMessage.Fetch _,
                     LaneMessage.Sealed _,
@@ -180,6 +190,11 @@ public final class Lanes {
                     LaneMessage.AttestCut _,
                     LaneMessage.Attested _ -> throw new IllegalArgumentException("the lanes do not take " + message);
         }
+    }
+
+    /** The ledger may have more accounts. */
+    public void followLedger() {
+        bookkeeper.followLedger();
     }
 
     /** How far behind the shard is with its share work. */
@@ -245,6 +260,7 @@ public final class Lanes {
     /** The auction leaves memory. */
     public void stop() {
         repair.stop();
+        lookups.stop();
     }
 
     private void onTick(int sender, LaneMessage.Tick tick) {

@@ -20,14 +20,17 @@ import java.util.function.Consumer;
 final class Lookups {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
-    /** How long a bid whose own batch was left out waits for word of a copy elsewhere in the cut. */
-    private static final Duration FOR_THE_CUT = Duration.ofSeconds(5);
+    /** How long an entry that can go in no batch any more waits for word of a copy in the cut. */
+    private static final Duration FOR_THE_CUT = Duration.ofSeconds(8);
 
     /** Past these a question is answered at once. Strangers share the first, so they cannot take a trader's place. */
     static final int HELD_FOR_STRANGERS = 16_384;
 
     static final int HELD_FOR_A_CONNECTION = 2_048;
     static final int HELD_IN_ALL = 1 << 20;
+
+    /** An entry takes ten times a slot's memory. */
+    private static final int ENTRIES_HELD_IN_ALL = 1 << 16;
 
     private static final long STRANGERS = -1;
 
@@ -51,27 +54,41 @@ final class Lookups {
     }
 
     void ask(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
-        long holder = sender.known() ? sender.connection() : STRANGERS;
-        int count = slots.size();
-        boolean holds = wait.isPositive()
-                && held.size() + count <= HELD_IN_ALL
-                && heldFor.getOrDefault(holder, 0) + count
-                        <= (sender.known() ? HELD_FOR_A_CONNECTION : HELD_FOR_STRANGERS);
-        if (holds) {
-            heldFor.merge(holder, count, Integer::sum);
-        }
-        Request request = new Request(count, answers -> {
-            if (holds) {
-                heldFor.computeIfPresent(holder, (_, before) -> before > count ? before - count : null);
-            }
-            reply.accept(answers);
-        });
-        for (int i = 0; i < count; i++) {
-            ask(slots.get(i), request.seat(i), holds ? wait : Duration.ZERO, Request.Seat::pending);
+        Optional<Consumer<Answers>> holding =
+                wait.isPositive() ? hold(slots.size(), HELD_IN_ALL, sender, reply) : Optional.empty();
+        Request request = new Request(slots.size(), holding.orElse(reply));
+        for (int i = 0; i < slots.size(); i++) {
+            ask(slots.get(i), request.seat(i), holding.isPresent() ? wait : Duration.ZERO, Request.Seat::pending);
         }
     }
 
-    /** Answers for an entry whose batch the cut leaves out: with the receipt of another copy, or as late. */
+    /** Takes room for a request whose entries may wait for the cut, if there is any. Its reply gives the room back. */
+    Optional<Consumer<Answers>> holdEntries(int count, Sender sender, Consumer<Answers> reply) {
+        return firm.complete() ? Optional.of(reply) : hold(count, ENTRIES_HELD_IN_ALL, sender, reply);
+    }
+
+    /** The auction leaves memory, so no cut will come. */
+    void stop() {
+        while (!held.isEmpty()) {
+            held.remove().seat().pending();
+        }
+    }
+
+    private Optional<Consumer<Answers>> hold(int count, int mostInAll, Sender sender, Consumer<Answers> reply) {
+        long holder = sender.known() ? sender.connection() : STRANGERS;
+        if (held.size() + count > mostInAll
+                || heldFor.getOrDefault(holder, 0) + count
+                        > (sender.known() ? HELD_FOR_A_CONNECTION : HELD_FOR_STRANGERS)) {
+            return Optional.empty();
+        }
+        heldFor.merge(holder, count, Integer::sum);
+        return Optional.of(answers -> {
+            heldFor.computeIfPresent(holder, (_, before) -> before > count ? before - count : null);
+            reply.accept(answers);
+        });
+    }
+
+    /** Answers for an entry that can go in no batch any more: with the receipt of a copy in the cut, or as late. */
     void askOfTheCut(Digest slot, Request.Seat seat) {
         ask(slot, seat, FOR_THE_CUT, absent -> absent.refuse(Reason.CLOSED));
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds each lane that has stopped on certified batches with no record. Its owner may have died just after their
@@ -73,7 +74,15 @@ final class StalledBatches {
             self.host().work(Host.Priority.BACKGROUND, () -> CheckedBatch.check(stalled), batches -> {
                 BitSet holders = new BitSet();
                 holders.set(self.validator());
-                doubtful.put(lane.id(), new Doubtful(height, batches, holders));
+                Doubtful fresh = new Doubtful(height, batches, holders);
+                doubtful.merge(
+                        lane.id(),
+                        fresh,
+                        (earlier, _) -> new Doubtful(
+                                Math.max(height, earlier.height()),
+                                Stream.concat(earlier.batches().stream(), batches.stream())
+                                        .toList(),
+                                holders));
                 batches.forEach(onChecked);
             });
         }

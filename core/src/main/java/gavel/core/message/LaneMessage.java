@@ -55,6 +55,13 @@ public sealed interface LaneMessage extends Message {
     @Tag(22)
     record Have(Digest auction, List<Height> heights) implements LaneMessage {}
 
+    /** Asks for the receiver's tips, which are as high as any batch that it has acked. */
+    @Tag(46)
+    record AskTips(Digest auction, long question) implements LaneMessage {}
+
+    @Tag(47)
+    record TipsAre(Digest auction, long question, List<Height> heights) implements LaneMessage {}
+
     /**
      * Certificates that the receiver may lack.
      *

@@ -254,7 +254,7 @@ final class Bench {
     }
 
     long heldCents(int account) {
-        return lanes.heldCents(account);
+        return lanes.deposits().heldCents(account);
     }
 
     private void answer(LaneMessage.Tick tick) {

@@ -123,6 +123,9 @@ class CopiesTest {
         Reply reply = bench.submit(bid);
         bench.ack(one, 5, 2, 3, 4);
         reply.assertReceipt(bid, 5);
-        assertThat(bench.submit(bid(1)).words()).containsExactly("closed");
+        Reply late = bench.submit(bid(1));
+        assertThat(late.words()).isEmpty();
+        bench.logCut(Batches.tip(one, 5));
+        assertThat(late.words()).containsExactly("closed");
     }
 }

@@ -50,6 +50,43 @@ class DepositsTest {
     }
 
     @Test
+    void changesWithOneRevisionHoldTheLargestDepositUntilAHigherOneComes() {
+        Entries bid = bid(600);
+        Change first = Change.first(slot(bid));
+        bench.submit(bid);
+        bench.submit(replacement(first, 700));
+        bench.submit(replacement(first, FUNDS));
+        bench.submit(replacement(first, 800));
+        assertThat(bench.ownEntries().count()).isEqualTo(4);
+        assertThat(bench.heldCents(0)).isEqualTo(FUNDS);
+        bench.submit(SEALER.withdrawal(ACCOUNT, 0, first.next()));
+        assertThat(bench.heldCents(0)).isZero();
+    }
+
+    @Test
+    void anOverdrawnAccountCanStillChangeAPriceButNotRaiseADeposit() {
+        Entries bid = bid(600);
+        bench.makeFirm(first(Entries.concat(List.of(bid, bid(600)))), 5);
+        Change first = Change.first(slot(bid));
+        assertThat(bench.submit(replacement(first, 601)).words()).containsExactly("insufficient_funds");
+        bench.submit(replacement(first, 600));
+        assertThat(bench.ownEntries().count()).isOne();
+    }
+
+    @Test
+    void aReplacementInAStalledTipHoldsOnlyWhatItAdds() {
+        Entries bid = bid(7);
+        Change first = Change.first(slot(bid));
+        Batch two = after(first(bid), replacement(first, 9));
+        bench.propose(first(bid), two);
+        bench.certify(two, 6);
+        bench.run(2_500);
+        assertThat(bench.heldCents(0)).isEqualTo(9);
+        bench.submit(replacement(first.next(), 3));
+        assertThat(bench.heldCents(0)).isEqualTo(3);
+    }
+
+    @Test
     void aLiarsCopiesOfABidHoldItsDepositOnce() {
         Entries bid = bid(7);
         bench.makeFirm(first(bid), 5);

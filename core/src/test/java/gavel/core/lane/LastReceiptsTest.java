@@ -114,12 +114,32 @@ class LastReceiptsTest {
     }
 
     @Test
+    void anEntryThatComesAfterTheSealGetsTheReceiptOfACopyThatOnlyTheCutBrings() {
+        bench.runUntil(CLOSE_MS + 100);
+        Reply reply = bench.submit(bid);
+        assertThat(reply.words()).isEmpty();
+        bench.logCut(tip(one, 8));
+        bench.serve(3, one);
+        bench.ack(one, 8, 2, 3, 4);
+        reply.assertReceipt(bid, 8);
+    }
+
+    @Test
+    void withoutACutNoEntryIsCalledLate() {
+        bench.runUntil(CLOSE_MS + 100);
+        Reply reply = bench.submit(bid);
+        bench.run(8_100);
+        assertThat(reply.words()).containsExactly("pending");
+    }
+
+    @Test
     void aBurstThatTheCloseCatchesUncheckedDoesNotWaitForTheOpening() {
         bench.runUntil(CLOSE_MS - 4);
         bench.deliver(2, first(bid(1)));
         bench.run(3);
         bench.host.onlyUrgentWork = true;
         Reply reply = bench.submit(bids(ACCOUNT, 300));
+        bench.logCut();
         assertThat(reply.words()).hasSize(300).containsOnly("closed");
     }
 

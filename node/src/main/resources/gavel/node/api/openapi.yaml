@@ -125,7 +125,9 @@ paths:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
-          description: One answer for each entry, once each has a receipt or will not get one here. A refusal is advice.
+          description: >-
+            One answer for each entry, once each has a receipt or will not get one here. A refusal is this validator's word.
+            After the close the answer waits for the cut, and is `closed` only if the cut lacks the entry.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Answers"}}
             application/vnd.gavel.wire: {}
@@ -147,8 +149,8 @@ paths:
           description: >-
             One answer for each slot. `pending` means that no receipt is known here. After the close, with `waitMs`, it comes
             once each slot has a receipt or is known to be outside the cut, or the wait is over. It comes at once if 16,384
-            slots of the auction already wait. A refusal is about the auction or the process, and not the slot: soon after
-            settlement every slot gets `closed`, so ask for its fate.
+            slots of the auction already wait. A refusal is about the auction or the process, and not the slot. Soon after
+            settlement every slot gets `pending`, so ask for its fate.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Answers"}}
             application/vnd.gavel.wire: {}

@@ -30,4 +30,16 @@ public enum Reason {
     public boolean isAboutValidator() {
         return this == BUSY || this == NO_QUORUM || this == NOT_READY;
     }
+
+    /**
+     * Whether the entry can never count, whoever has a copy. The other reasons can pass, as when the account is credited,
+     * and a copy that was kept may be taken then.
+     */
+    public boolean isFinal() {
+        return switch (this) {
+            case UNKNOWN_LOT, WRONG_SHARD, BAD_SIGNATURE, BAD_PROOF, CLOSED, CANCELLED -> true;
+            case UNKNOWN_AUCTION, UNKNOWN_ACCOUNT, INSUFFICIENT_FUNDS, TOO_MANY_BIDS, BUSY, NO_QUORUM, NOT_READY ->
+                false;
+        };
+    }
 }

@@ -6,9 +6,11 @@ import static gavel.rehearsal.sim.world.Agenda.MS;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
+import gavel.core.lane.Request;
 import gavel.core.lane.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
@@ -202,6 +204,10 @@ final class Bidding implements SimulatedClient.Front {
                 take(door, bid, answers.receipt(acknowledged));
             } else {
                 agenda.tell(Detail.MESSAGES, () -> door + " answers " + bid + ": " + answer);
+                if (answer.equals(Request.refusal(Reason.CLOSED))
+                        && fleet.liar(door).isEmpty()) {
+                    auction.refuseAsLate(bid);
+                }
             }
         }
     }

@@ -21,7 +21,6 @@ import gavel.rehearsal.sim.world.Agenda;
 import gavel.rehearsal.sim.world.Dice;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -252,23 +251,6 @@ final class SimulatedClient implements Transport, Errands {
     }
 
     @Override
-    public void awaitReceipts(int validator, Entries entries, Duration wait, Consumer<List<Fate>> then) {
-        Connection connection = to(validator);
-        List<Digest> slots = IntStream.range(0, entries.count())
-                .mapToObj(i -> entries.slot(auction(), shard(), i))
-                .toList();
-        connection.request(
-                () -> then.accept(List.of()),
-                reply -> Objects.requireNonNull(connection.peer)
-                        .receipts(
-                                auction(),
-                                slots,
-                                wait,
-                                new Sender(connectionId, true),
-                                answers -> reply.accept(() -> then.accept(fates(entries, answers)))));
-    }
-
-    @Override
     public void verify(List<CertifiedHeader> certificates, Consumer<Boolean> then) {
         then.accept(certificates.stream().allMatch(front::isValid));
     }
@@ -279,16 +261,6 @@ final class SimulatedClient implements Transport, Errands {
                 0,
                 () -> then.accept(new Scrutiny(cluster.key(), auction(), shard())
                         .of(entries).stream().map(Scrutiny.Finding::flaw).toList()));
-    }
-
-    private List<Fate> fates(Entries entries, Answers answers) {
-        return IntStream.range(0, entries.count())
-                .<Fate>mapToObj(i -> answers.answers().get(i) instanceof Answers.Acknowledged answer
-                                && answers.receipt(answer).names(auction(), shard(), entries.leaf(i))
-                                && front.isValid(answers.receipt(answer).next())
-                        ? new Fate.Acknowledged(answers.receipt(answer))
-                        : new Fate.Unknown())
-                .toList();
     }
 
     private Connection to(int validator) {

@@ -20,6 +20,7 @@ import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.SlotFate;
+import gavel.protocol.tally.Status;
 import gavel.rehearsal.sim.cast.Bid;
 import gavel.rehearsal.sim.cast.Sale;
 import gavel.rehearsal.sim.check.NaiveTally.Copy;
@@ -53,6 +54,7 @@ public final class AuctionWatch {
     private final List<Acknowledged> receipts = new ArrayList<>();
     private final Map<Integer, List<Copy>> cuts = new TreeMap<>();
     private final Set<Result> resultsChecked = new HashSet<>();
+    private final Set<Digest> late = new HashSet<>();
     private @Nullable NaiveTally model;
     private boolean cancelled;
     private boolean settled;
@@ -106,6 +108,23 @@ public final class AuctionWatch {
         Acknowledged receipt = new Acknowledged(bid, rank, agenda.nowNs());
         receipts.add(receipt);
         requireInCut(receipt);
+    }
+
+    /** An honest validator has said that a well-signed entry is too late. */
+    public void refuseAsLate(Bid bid) {
+        late.add(bid.slot());
+        requireLateOutOfCut();
+    }
+
+    private void requireLateOutOfCut() {
+        if (model != null) {
+            for (int shard = 0; shard < cluster.shards(); shard++) {
+                model.rows(shard)
+                        .forEach(row -> RESULTS_MATCH_THE_MODEL.require(
+                                row.status() == Status.BAD_SIGNATURE || !late.contains(row.slot()),
+                                () -> row + " was refused as late"));
+            }
+        }
     }
 
     /** Holds all that an honest process would now tell a reader against the model. */
@@ -180,6 +199,7 @@ public final class AuctionWatch {
 
     void close(Books.Admitted admitted) {
         model = new NaiveTally(cluster, sale, admitted, copies());
+        requireLateOutOfCut();
     }
 
     void cancel() {

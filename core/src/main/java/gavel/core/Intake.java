@@ -1,0 +1,120 @@
+package gavel.core;
+
+import gavel.core.lane.Request;
+import gavel.core.lane.Sender;
+import gavel.core.log.ControlLog;
+import gavel.core.tally.Results;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.SlotFate;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Takes clients' entries and questions to their auction's lanes, and answers for an auction that is not in memory. */
+final class Intake {
+    /** Each reads the disk, and anyone can ask. */
+    private static final int MOST_SEARCHES = 4;
+
+    private static final Answers.Answer PENDING = new Answers.Pending();
+
+    private final Self self;
+    private final ControlLog log;
+    private final Results results;
+    private final Map<Digest, AuctionRun> runs;
+    private final Refusals refusals;
+    private int searches;
+
+    Intake(Self self, ControlLog log, Results results, Map<Digest, AuctionRun> runs) {
+        this.self = self;
+        this.log = log;
+        this.results = results;
+        this.runs = runs;
+        this.refusals = new Refusals(self, log, runs);
+    }
+
+    void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {
+        Consumer<Answers> confirm = answers -> refusals.confirm(auction, entries, sender, answers, reply);
+        Optional<Reason> obstacle = obstacle(auction, entries.count());
+        AuctionRun run = runs.get(auction);
+        if (obstacle.isPresent()) {
+            confirm.accept(Answers.all(entries.count(), Request.refusal(obstacle.get())));
+        } else if (run != null) {
+            run.lanes().submit(entries, sender, confirm);
+        } else {
+            searchRows(auction, entries, reply);
+        }
+    }
+
+    void receipts(Digest auction, List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
+        Optional<Reason> obstacle = obstacle(auction, slots.size());
+        AuctionRun run = runs.get(auction);
+        if (obstacle.isEmpty() && run != null) {
+            run.lanes().receipts(slots, wait, sender, reply);
+        } else {
+            // The listing may be on its way.
+            Optional<Reason> sure = obstacle.filter(reason -> reason != Reason.UNKNOWN_AUCTION);
+            reply.accept(Answers.all(slots.size(), sure.map(Request::refusal).orElse(PENDING)));
+        }
+    }
+
+    /** Empty if the auction is in memory or has settled, and this process may speak for it. */
+    private Optional<Reason> obstacle(Digest auction, int count) {
+        if (count > Limits.ENTRIES) {
+            throw new IllegalArgumentException("a request has at most " + Limits.ENTRIES + " entries");
+        }
+        AuctionRun run = runs.get(auction);
+        if (!self.active() || (run != null && run.isSealedEarlyBy(self.validator()))) {
+            return Optional.of(Reason.NOT_READY);
+        }
+        if (run != null) {
+            return Optional.empty();
+        }
+        Optional<Ended> ended = log.ledger().ended(auction);
+        if (ended.isEmpty()) {
+            return Optional.of(Reason.UNKNOWN_AUCTION);
+        }
+        return Optional.of(Reason.CANCELLED).filter(_ -> ended.get().stage() == Stage.CANCELLED);
+    }
+
+    /** An entry is too late only if the revealed set lacks it. For one that is there, the row now serves as the receipt. */
+    private void searchRows(Digest auction, Entries entries, Consumer<Answers> reply) {
+        if (searches >= MOST_SEARCHES) {
+            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
+            return;
+        }
+        searches++;
+        int shard = self.shard();
+        self.host()
+                .work(
+                        Host.Priority.NORMAL,
+                        () -> IntStream.range(0, entries.count())
+                                .mapToObj(i -> results.fate(auction, entries.slot(auction, shard, i))
+                                        instanceof SlotFate.Excluded)
+                                .toList(),
+                        excluded -> {
+                            searches--;
+                            reply.accept(new Answers(
+                                    List.of(),
+                                    IntStream.range(0, entries.count())
+                                            .mapToObj(i -> excluded.get(i) ? absent(entries, i) : PENDING)
+                                            .toList()));
+                        });
+    }
+
+    private Answers.Answer absent(Entries entries, int index) {
+        boolean elsewhere = log.ledger()
+                .account(entries.key(index))
+                .filter(account -> self.cluster().shardOf(account.name()) != self.shard())
+                .isPresent();
+        return Request.refusal(elsewhere ? Reason.WRONG_SHARD : Reason.CLOSED);
+    }
+}

@@ -1,0 +1,287 @@
+package gavel.rehearsal.sim;
+
+import static gavel.rehearsal.sim.world.Agenda.MS;
+import static gavel.rehearsal.sim.world.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.Validator;
+import gavel.core.lane.Sender;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMessage;
+import gavel.core.message.Message;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.Answers;
+import gavel.protocol.bid.Change;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.log.OrderReply;
+import gavel.rehearsal.sim.cast.Keys;
+import gavel.rehearsal.sim.cast.Size;
+import gavel.rehearsal.sim.world.Agenda;
+import gavel.rehearsal.sim.world.Dice;
+import gavel.rehearsal.sim.world.Disk;
+import gavel.rehearsal.sim.world.Machine;
+import gavel.rehearsal.sim.world.Network;
+import gavel.rehearsal.sim.world.Scale;
+import gavel.rehearsal.sim.world.Weather;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What four real validators say against an entry, in simulated time. The last of them is the one that falls behind. */
+class RefusalsTest implements Machine.Operator {
+    private static final Keys KEYS = Keys.of(new Size(4, 3, 1));
+    private static final int LAST = 4;
+    private static final long FUNDS = 1_000;
+
+    private final Dice dice = new Dice(1);
+    private final Agenda agenda = new Agenda(Agenda.Detail.NOTHING, _ -> {});
+    private final Network network = new Network(agenda, new Weather(0, 0, 0, 5 * MS, MS, MS, 2_000), dice.fork());
+    private final Scale scale = Stream.generate(() -> Scale.draw(dice))
+            .filter(drawn -> drawn.toString().equals("standard thresholds"))
+            .findFirst()
+            .orElseThrow();
+    private final List<Machine> machines = new ArrayList<>();
+    private final Sealer.Bidder anna;
+    private final Sealer day;
+
+    RefusalsTest() {
+        for (int validator = 1; validator <= LAST; validator++) {
+            Disk disk = new Disk(true);
+            Peer peer = new Peer(validator, 0);
+            Validator.genesis(disk);
+            disk.afterSync(
+                    () -> machines.add(new Machine(peer, peer.toString(), disk, agenda, network, this, dice.fork())));
+        }
+        machines.forEach(Machine::start);
+        run(2 * SECOND);
+        anna = enrol("anna");
+        day = list("day", 60);
+    }
+
+    @Test
+    void whatIsTrueIsRefused() {
+        Sealer.Bidder stranger = new Sealer.Bidder(SigningKey.generate(dice), 0);
+        Sealer unlisted = new Sealer(KEYS.cluster(), Digest.ZERO);
+        assertThat(send(1, day, bid(day, anna, FUNDS))).isEqualTo("receipt");
+        run(SECOND);
+        assertThat(send(LAST, day, bid(day, anna, 1))).isEqualTo("insufficient_funds");
+        assertThat(send(LAST, day, bid(day, stranger, 0))).isEqualTo("unknown_account");
+        assertThat(send(LAST, unlisted, bid(unlisted, anna, 0))).isEqualTo("unknown_auction");
+    }
+
+    @Test
+    void aValidatorThatIsCutOffRefusesNothingForWhatItHasMissed() {
+        withhold(Message.class);
+        Sealer.Bidder boris = enrol("boris");
+        Sealer next = list("next", 60);
+        run(5 * SECOND);
+        assertThat(send(LAST, day, bid(day, boris, 1))).isEqualTo("no_quorum");
+        assertThat(send(LAST, next, bid(next, anna, 1))).isEqualTo("no_quorum");
+    }
+
+    @Test
+    void norDoesOneWhoseLogIsBehind() {
+        Network.Obstacle obstacle = withhold(LogMessage.class);
+        Sealer.Bidder boris = enrol("boris");
+        credit("anna", "more");
+        assertThat(send(LAST, day, bid(day, boris, 1))).isEqualTo("busy");
+        agenda.after(SECOND, obstacle::remove);
+        Entries covered = bid(day, anna, 2 * FUNDS);
+        assertThat(send(LAST, day, covered)).isEqualTo("busy");
+        assertThat(send(LAST, day, covered)).isEqualTo("receipt");
+    }
+
+    @Test
+    void fundsThatAWithdrawalInAnotherAuctionHasFreedAreNotCalledLacking() {
+        Sealer next = list("next", 90);
+        Entries old = bid(next, anna, FUNDS);
+        assertThat(send(1, next, old)).isEqualTo("receipt");
+        run(SECOND);
+        Network.Obstacle obstacle = network.obstruct(
+                (_, to, message) -> to.peer().validator() == LAST
+                        && (message instanceof LaneMessage.Tick || message instanceof LaneMessage.Batches),
+                true);
+        assertThat(send(1, next, next.withdrawal(anna, 0, Change.first(slot(next, old)))))
+                .isEqualTo("receipt");
+        Entries fresh = bid(day, anna, FUNDS);
+        assertThat(send(LAST, day, fresh)).isEqualTo("busy");
+        agenda.after(SECOND, obstacle::remove);
+        assertThat(send(LAST, day, fresh)).isEqualTo("busy");
+        assertThat(send(LAST, day, fresh)).isEqualTo("receipt");
+    }
+
+    @Test
+    void aDepositLeavesWhatAPayoutAndALaterAuctionsDepositNeed() {
+        order(new Instruction.PayOut("half", List.of(new Instruction.Transfer("anna", new Money(FUNDS / 2)))));
+        Sealer next = list("next", 90);
+        assertThat(send(1, next, bid(next, anna, 300))).isEqualTo("receipt");
+        assertThat(send(1, day, bid(day, anna, 201))).isEqualTo("insufficient_funds");
+        assertThat(send(1, day, bid(day, anna, 200))).isEqualTo("receipt");
+    }
+
+    @Test
+    void aSecondChangeWithoutARevisionGetsNoReceiptEvenWhereTheFirstIsYetToCome() {
+        Entries original = bid(day, anna, 100);
+        Change unrevised = new Change(slot(day, original), 0);
+        Entries first = seal(day, anna, 100, Optional.of(unrevised));
+        Entries second = seal(day, anna, 100, Optional.of(unrevised));
+        assertThat(send(1, day, original)).isEqualTo("receipt");
+        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        assertThat(send(1, day, first)).isEqualTo("receipt");
+        agenda.after(100 * MS, obstacle::remove);
+        assertThat(send(LAST, day, second)).isEqualTo("too_many_bids");
+        assertThat(send(LAST, day, first)).isEqualTo("receipt");
+    }
+
+    @Test
+    void anEntryThatOutrunsItsAccountsEnrolmentIsCountedWithIt() {
+        Network.Obstacle obstacle = withhold(LogMessage.class);
+        Sealer.Bidder boris = enrol("boris");
+        Entries bid = bid(day, boris, 7);
+        assertThat(send(1, day, bid)).isEqualTo("receipt");
+        run(SECOND);
+        obstacle.remove();
+        run(SECOND);
+        assertThat(machines.getLast().validator().orElseThrow().heldCents(1)).isEqualTo(7);
+        assertThat(lookUp(LAST, day, bid)).isEqualTo("receipt");
+    }
+
+    @Test
+    void onlyAnEntryThatTheCutLacksIsCalledLate() {
+        Sealer soon = list("soon", 3);
+        withhold(Message.class);
+        Entries counted = bid(soon, anna, 1);
+        assertThat(send(1, soon, counted)).isEqualTo("receipt");
+        run(4 * SECOND);
+        assertThat(send(1, soon, bid(soon, anna, 1))).isEqualTo("closed");
+        assertThat(send(LAST, soon, counted)).isEqualTo("pending");
+
+        // By now the others have settled the auction, and dropped it from memory.
+        run(10 * SECOND);
+        assertThat(send(1, soon, counted)).isEqualTo("pending");
+        assertThat(lookUp(1, soon, counted)).isEqualTo("pending");
+        assertThat(send(1, soon, bid(soon, anna, 1))).isEqualTo("closed");
+    }
+
+    @Test
+    void aValidatorWhoseClockAloneHasReachedTheCloseSendsTheClientOn() {
+        Sealer soon = list("soon", 3);
+        machines.getLast().setClock(SECOND);
+        run(2_300 * MS);
+        assertThat(send(LAST, soon, bid(soon, anna, 1))).isEqualTo("not_ready");
+    }
+
+    @Override
+    public Machine.Program load(Machine machine, Host host) {
+        int number = machine.peer().validator();
+        Validator validator =
+                new Validator(KEYS.cluster(), machine.peer(), KEYS.identity(number), KEYS.share(number), host);
+        return new Machine.Program(validator, validator::onMessage);
+    }
+
+    @Override
+    public Scale scale() {
+        return scale;
+    }
+
+    @Override
+    public void inspect(Machine machine, Validator validator) {}
+
+    @Override
+    public void threw(Machine machine, RuntimeException thrown) {
+        throw thrown;
+    }
+
+    private Network.Obstacle withhold(Class<? extends Message> kind) {
+        return network.obstruct((_, to, message) -> to.peer().validator() == LAST && kind.isInstance(message), true);
+    }
+
+    private Sealer.Bidder enrol(String account) {
+        SigningKey key = SigningKey.generate(dice);
+        order(new Instruction.Enrol(List.of(new Instruction.Enrolment(account, key.verifyingKey(), Optional.empty()))));
+        credit(account, account);
+        return new Sealer.Bidder(key, 0);
+    }
+
+    private void credit(String account, String reference) {
+        order(new Instruction.Credit(reference, List.of(new Instruction.Transfer(account, new Money(FUNDS)))));
+    }
+
+    private Sealer list(String name, int seconds) {
+        Listing listing = new Listing(
+                name, Agenda.EPOCH_NS + agenda.nowNs() + seconds * SECOND, List.of(Listing.Lot.named("north")));
+        Sealer sealer = new Sealer(KEYS.cluster(), listing.id(KEYS.cluster()));
+        order(new Instruction.ListAuction(listing, sealer.reserves(List.of(Money.ZERO), dice)));
+        return sealer;
+    }
+
+    private void order(Instruction instruction) {
+        Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), Agenda.EPOCH_NS + agenda.nowNs(), instruction);
+        OrderReply reply = ask(1, (validator, then) -> validator.log().order(order, then));
+        assertThat(reply.proof()).isPresent();
+        run(200 * MS);
+    }
+
+    private Entries bid(Sealer sealer, Sealer.Bidder bidder, long depositCents) {
+        return seal(sealer, bidder, depositCents, Optional.empty());
+    }
+
+    private Entries seal(Sealer sealer, Sealer.Bidder bidder, long depositCents, Optional<Change> change) {
+        return sealer.bids(List.of(new Sealer.Draft(bidder, 0, Money.ZERO, new Money(depositCents), change)), dice);
+    }
+
+    private static Digest slot(Sealer sealer, Entries entry) {
+        return entry.slot(sealer.auction(), 0, 0);
+    }
+
+    private String send(int to, Sealer sealer, Entries entry) {
+        return word(ask(to, (validator, then) -> validator.submit(sealer.auction(), entry, new Sender(1, true), then)));
+    }
+
+    private String lookUp(int to, Sealer sealer, Entries entry) {
+        List<Digest> slots = List.of(slot(sealer, entry));
+        return word(ask(
+                to,
+                (validator, then) ->
+                        validator.receipts(sealer.auction(), slots, Duration.ZERO, new Sender(1, true), then)));
+    }
+
+    private static String word(Answers answers) {
+        return switch (answers.answers().getFirst()) {
+            case Answers.Acknowledged _ -> "receipt";
+            case Answers.Pending _ -> "pending";
+            case Answers.Refused refused -> refused.reason().name().toLowerCase(Locale.ROOT);
+        };
+    }
+
+    private <T> T ask(int to, BiConsumer<Validator, Consumer<T>> question) {
+        List<T> replies = new ArrayList<>();
+        machines.get(to - 1).call(validator -> question.accept(validator, replies::add));
+        long limitNs = agenda.nowNs() + 10 * SECOND;
+        while (replies.isEmpty()) {
+            assertThat(agenda.step(limitNs)).as("an answer in time").isTrue();
+        }
+        return replies.getFirst();
+    }
+
+    private void run(long ns) {
+        long limitNs = agenda.nowNs() + ns;
+        while (agenda.step(limitNs)) {
+            // Each step runs one event.
+        }
+    }
+}
