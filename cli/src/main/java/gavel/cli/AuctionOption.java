@@ -4,6 +4,7 @@ import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -12,11 +13,14 @@ import picocli.CommandLine.Option;
 
 /** Which auction a command is about. Where there is only one that makes sense, it need not be named. */
 public final class AuctionOption {
+    private static final Comparator<AuctionInfo> BY_CLOSE =
+            Comparator.comparingLong(AuctionInfo::closeNs).thenComparing(auction -> auction.stage() != Stage.CANCELLED);
+
     @Option(
             names = "--auction",
             paramLabel = "NAME",
             description =
-                    "The auction's name or id. Without it: the one that is open, or for results the latest closed. "
+                    "The auction's name or id. Without it: the one that is open, or for results the one whose close came last. "
                             + "To bid you must give it, once the cluster has had another auction.")
     private @Nullable String name;
 
@@ -71,9 +75,21 @@ public final class AuctionOption {
         return all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(all) : all.getLast();
     }
 
+    /** For waiting: one that is being opened, or else the open one, or else as for results. */
+    public AuctionInfo awaited(Client client) {
+        if (name != null) {
+            return named(client, name);
+        }
+        List<AuctionInfo> all = all(client);
+        return all.stream()
+                .filter(auction -> hasClosed(auction) && !auction.hasEnded())
+                .findFirst()
+                .orElseGet(() -> all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(all) : latestDue(client));
+    }
+
     /** For results. */
     public AuctionInfo closed(Client client) {
-        AuctionInfo auction = name != null ? named(client, name) : latestClosed(all(client));
+        AuctionInfo auction = name != null ? named(client, name) : latestDue(client);
         if (isOpen(auction)) {
             throw new Failure(
                     Exit.UNAVAILABLE,
@@ -107,11 +123,24 @@ public final class AuctionOption {
         return open.stream().findFirst().orElseThrow(() -> new Failure(Exit.FAILED, "no auction is open"));
     }
 
-    private static AuctionInfo latestClosed(List<AuctionInfo> all) {
-        return all.reversed().stream()
-                .filter(AuctionOption::hasClosed)
-                .findFirst()
+    private AuctionInfo latestDue(Client client) {
+        return latestDue(all(client), Futures.await(client.reader().clockNs()));
+    }
+
+    /**
+     * The auction whose close came last, even if it is still sealed or was cancelled: an earlier one's figures would pass
+     * for its own. A postponed one stands for the auction that took its place.
+     */
+    static AuctionInfo latestDue(List<AuctionInfo> all, long nowNs) {
+        AuctionInfo due = all.stream()
+                .filter(auction -> hasClosed(auction) || auction.closeNs() <= nowNs)
+                .reduce((one, next) -> BY_CLOSE.compare(next, one) >= 0 ? next : one)
                 .orElse(all.getLast());
+        return all.stream()
+                .dropWhile(auction -> !auction.equals(due))
+                .filter(auction -> auction.name().equals(due.name()) && auction.stage() != Stage.CANCELLED)
+                .findFirst()
+                .orElse(due);
     }
 
     private static boolean hasClosed(AuctionInfo auction) {

@@ -2,6 +2,8 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Money;
+import gavel.protocol.ledger.Instruction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,17 @@ class ExchangeOrdersTest extends Market {
         assertThat(repeat.exit()).isEqualTo(Exit.FAILED.code());
         assertThat(ok("exchange payouts --csv")).contains("\nweek-9,short,short,5000.00,10.00,4990.00,1\n");
         assertThat(run("exchange payouts --reference week-10").err()).contains("no record");
+    }
+
+    @Test
+    void theRepeatOfAPayoutThatIsNotOnRecordIsNoSuccess() throws IOException {
+        enrol("unrecorded");
+        var unrecorded = new Instruction.PayOutV1("old", List.of(new Instruction.Transfer(name, new Money(500))));
+        withCluster(client ->
+                client.exchange(cluster.folder().exchange()).order(unrecorded).join());
+        Ran repeat = run("exchange pay-out %s --reference old", file("payout", "account,amount\nunrecorded,5\n"));
+        assertThat(repeat.out()).contains("Nothing changed", "no record");
+        assertThat(repeat.exit()).isEqualTo(Exit.FAILED.code());
     }
 
     @Test

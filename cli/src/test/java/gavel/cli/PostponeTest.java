@@ -2,9 +2,12 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.wire.Digest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Postponing an auction, and bidding again. */
@@ -59,8 +62,42 @@ class PostponeTest extends Market {
         String id = json("exchange postpone %s --name snow --close +13m --reason Ice", fewer)
                 .path("auction")
                 .asText();
-        // As if it had been cut short between its two orders.
+        // As if a correction had been cut short between its two orders.
         ok("exchange cancel %s --reason Ice", id);
-        ok("exchange postpone %s --name snow --close +14m --reason Ice", fewer);
+        assertThat(refused("exchange postpone %s --name snow --close +14m --reason Ice", fewer))
+                .contains("already postponed");
+        ok("exchange postpone %s --name snow --close +14m --reason Ice", file("fewer", "lot,reserve\nnorth,110\n"));
+        ok("exchange cancel snow --reason Done");
+    }
+
+    @Test
+    void theRepeatOfOneThatFollowedACancellationLeavesTheNewAuctionAloneFromAnyFolder() throws IOException {
+        open("hail");
+        ok("exchange cancel hail --reason Hail");
+        Path lots = file("lots", LOTS);
+        assertThat(run("exchange postpone %s --name hail --close +2h --reason Over", lots))
+                .matches(ran -> ran.exit() == 0 && !ran.err().contains("Cancelled"));
+        ok("bid place north 20");
+        Files.createDirectory(folder.resolve("standby"));
+        for (Path copy : List.of(lots, file("standby/lots", LOTS))) {
+            assertThat(refused("exchange postpone %s --name hail --close +3h --reason Over", copy))
+                    .contains("already postponed");
+        }
+        assertThat(json("bid list").findValuesAsText("state")).containsExactly("acknowledged");
+        ok("exchange cancel hail --reason Done");
+    }
+
+    @Test
+    void aRepeatAfterFurtherOrdersNeitherCancelsNorRevives() throws IOException {
+        open("sleet");
+        Path lots = file("lots", LOTS);
+        String first = "exchange postpone %s --name sleet --close %s --reason Sleet";
+        ok(first, lots, "+2h");
+        ok("exchange postpone %s --name sleet --close +3h --reason Worse", lots);
+        Digest present = auction().id();
+        assertThat(refused(first, lots, "+4h")).contains("already postponed", "closes at");
+        ok("exchange cancel sleet --reason Off");
+        assertThat(refused(first, lots, "+4h")).contains("already postponed", "has ended");
+        assertThat(auction().id()).isEqualTo(present);
     }
 }

@@ -15,11 +15,13 @@ import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.ledger.Refusal;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +90,27 @@ public final class Exchange {
             List<Boolean> said = all.stream().flatMap(Optional::stream).toList();
             return new Cancellation.Holders(said.size(), Collections.frequency(said, true));
         }));
+    }
+
+    /**
+     * The validators of which some process does not say, within a few seconds, that it has logged the auction's cancellation.
+     * Liars could show such a process a log in which the auction closes, and get its shares.
+     */
+    public CompletableFuture<List<Integer>> validatorsWithoutCancellation(Digest auction) {
+        List<CompletableFuture<Optional<Integer>>> doubts = new ArrayList<>();
+        for (int validator = 1; validator <= cluster.size(); validator++) {
+            Optional<Integer> doubt = Optional.of(validator);
+            for (int shard = 0; shard < cluster.shards(); shard++) {
+                doubts.add(client.reader()
+                        .auctionAt(validator, shard, auction.toString())
+                        .thenApply(info -> doubt.filter(_ -> info.stage() != Stage.CANCELLED))
+                        .orTimeout(HOLDER_PATIENCE_S, TimeUnit.SECONDS)
+                        .exceptionally(_ -> doubt));
+            }
+        }
+        return Futures.map(
+                Futures.all(doubts),
+                all -> all.stream().flatMap(Optional::stream).distinct().toList());
     }
 
     /** The payouts that wait and the latest that were made, oldest first: all of them, or those with one reference. */

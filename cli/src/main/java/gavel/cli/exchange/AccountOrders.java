@@ -121,7 +121,7 @@ final class AccountOrders {
             name = "pay-out",
             description = {
                 "Take from accounts' funds. It waits for the auctions already listed, and pays what they leave.",
-                "Given again, it reports what it has paid, and exits with 1 if that is less than was ordered."
+                "Given again, it reports what it has paid, and exits with 1 if that is less than was ordered or is not on record."
             },
             footer = "  gavel exchange pay-out payouts.csv --reference payouts-week-9")
     static final class PayOut extends Moving {
@@ -141,7 +141,7 @@ final class AccountOrders {
                 }
                 out.println(message);
             });
-            return report.shortfalls().isEmpty() ? Exit.OK : Exit.FAILED;
+            return report.lines().isEmpty() || !report.shortfalls().isEmpty() ? Exit.FAILED : Exit.OK;
         }
     }
 

@@ -45,6 +45,13 @@ final class AuctionOrders {
         /** Runs once the file and the time have passed every check. */
         abstract void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow);
 
+        /** Why it is listed again, if it is. */
+        abstract Optional<String> reason();
+
+        final ListingNotes notes() {
+            return new ListingNotes(salts(), key());
+        }
+
         /** Beside the file, since whoever can read there has the reserves anyway. */
         final Path salts() {
             return file.resolveSibling(".gavel-salts");
@@ -75,6 +82,9 @@ final class AuctionOrders {
             makeWay(client, listing, reserves, fromNow);
             boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts()));
             Digest id = listing.id(client.cluster());
+            if (changed) {
+                notes().keep(id, reason(), reserves);
+            }
             print(
                     new Listed(changed, id, name, listing.closeNs(), lots.size()),
                     out -> out.printf(
@@ -85,6 +95,7 @@ final class AuctionOrders {
                             Words.count(lots.size(), "lot"),
                             Words.time(listing.closeNs()),
                             id));
+            nameValidatorsWithoutIt(client);
             return Exit.OK;
         }
     }
@@ -96,6 +107,11 @@ final class AuctionOrders {
     static final class ListLots extends Offering {
         @Override
         void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {}
+
+        @Override
+        Optional<String> reason() {
+            return Optional.empty();
+        }
     }
 
     @Command(
@@ -123,12 +139,8 @@ final class AuctionOrders {
                         "these lots were listed with this close before: choose another close");
             }
             if (!old.id().equals(id)) {
-                if (fromNow && madeBySameCommand(client, all, old, listing, reserves)) {
-                    // Not a success: whoever does mean a second postponement must not think that it happened.
-                    throw new IllegalArgumentException(
-                            ("nothing was changed: %s was already postponed for this reason, "
-                                            + "and closes at %s. To postpone it again, give another --reason, or a --close with a date")
-                                    .formatted(old.name(), Words.time(old.closeNs())));
+                if (fromNow) {
+                    refuseARepeat(client, listing, reserves);
                 }
                 if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
                     throw new IllegalArgumentException(
@@ -136,24 +148,57 @@ final class AuctionOrders {
                                             + " every bid and close sooner, add --earlier")
                                     .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())));
                 }
-                cancel(client, old, reason);
-                note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
+                if (cancel(client, old, reason)) {
+                    note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
+                } else if (fromNow) {
+                    // What was read above may have come from validators that heard no quorum.
+                    refuseARepeat(client, listing, reserves);
+                }
             }
         }
 
-        /** Whether {@code latest} has these lots, may have these reserves, and took the place of an auction that was cancelled for this reason. */
-        private boolean madeBySameCommand(
-                Client client, List<AuctionInfo> all, AuctionInfo latest, Listing listing, List<Money> reserves) {
-            Listing sameLots = new Listing(listing.name(), latest.closeNs(), listing.lots());
-            return !latest.hasEnded()
-                    && sameLots.id(client.cluster()).equals(latest.id())
-                    && all.reversed().stream()
-                            .filter(auction -> auction.name().equals(latest.name())
-                                    && !auction.id().equals(latest.id()))
-                            .findFirst()
-                            .flatMap(AuctionInfo::reason)
-                            .equals(Optional.of(reason))
-                    && Futures.await(client.exchange(key()).mayHaveReserves(sameLots, reserves, salts()));
+        @Override
+        Optional<String> reason() {
+            return Optional.of(reason);
+        }
+
+        /** Not a success: whoever does mean a second postponement must not think that it happened. */
+        private void refuseARepeat(Client client, Listing listing, List<Money> reserves) {
+            List<AuctionInfo> namesakes = Futures.await(client.reader().auctions()).stream()
+                    .filter(auction -> auction.name().equals(listing.name()))
+                    .toList();
+            for (int at = namesakes.size() - 1; at > 0; at--) {
+                if (mayHaveListed(client, namesakes.get(at - 1), namesakes.get(at), listing, reserves)) {
+                    AuctionInfo latest = namesakes.getLast();
+                    throw new IllegalArgumentException(
+                            ("nothing was changed: %s was already postponed, by what may be this same command, and %s."
+                                            + " To postpone it again, give a --close with a date")
+                                    .formatted(
+                                            latest.name(),
+                                            latest.hasEnded()
+                                                    ? "has ended since"
+                                                    : "closes at " + Words.time(latest.closeNs())));
+                }
+            }
+        }
+
+        /**
+         * Whether this command, given before, may have put {@code made} in the place of {@code before}. If that one was
+         * cancelled already, the ledger has another reason than the command's.
+         */
+        private boolean mayHaveListed(
+                Client client, AuctionInfo before, AuctionInfo made, Listing listing, List<Money> reserves) {
+            Listing sameLots = new Listing(listing.name(), made.closeNs(), listing.lots());
+            if (before.reason().isEmpty() || !sameLots.id(client.cluster()).equals(made.id())) {
+                return false;
+            }
+            ListingNotes notes = notes();
+            return notes.of(made.id())
+                    .map(note ->
+                            (note.reason().equals(reason()) || before.reason().equals(reason()))
+                                    && note.reserves().equals(notes.digest(made.id(), reserves)))
+                    .orElseGet(() -> made.hasEnded()
+                            || Futures.await(client.exchange(key()).mayHaveReserves(sameLots, reserves, salts())));
         }
     }
 
@@ -175,10 +220,12 @@ final class AuctionOrders {
             if (!auction.hasEnded() && !auction.id().toString().equals(name)) {
                 refuseARepeatForANamesake(client, auction);
             }
-            return report(
+            Exit exit = report(
                     cancel(client, auction, reason),
                     "Cancelled " + auction.name() + ". Every deposit is free again.",
                     auction.name() + " was cancelled already.");
+            nameValidatorsWithoutIt(client);
+            return exit;
         }
 
         /**

@@ -2,18 +2,23 @@ package gavel.cli.exchange;
 
 import gavel.cli.Exit;
 import gavel.cli.Failure;
+import gavel.cli.Words;
 import gavel.client.Cancellation;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A command that may cancel an auction. */
 abstract class Cancelling extends ExchangeAction {
     /** With too few validators answering for a quorum, it is how long the log still gets. */
     private static final int WITHOUT_QUORUM_S = 3;
+
+    private @Nullable AuctionInfo cancelled;
 
     /** Says whether it changed anything. If the log does not decide, the command ends with how many hold the order. */
     final boolean cancel(Client client, AuctionInfo auction, String reason) {
@@ -25,7 +30,9 @@ abstract class Cancelling extends ExchangeAction {
             }
         });
         try {
-            return changed(Futures.await(sent.outcome()));
+            boolean changed = changed(Futures.await(sent.outcome()));
+            cancelled = auction;
+            return changed;
         } catch (ClusterException e) {
             if (e.isRefusal()) {
                 throw e;
@@ -35,6 +42,30 @@ abstract class Cancelling extends ExchangeAction {
                     "no quorum has logged the cancellation of %s yet. %s %s once a quorum is back: it cannot act twice."
                             .formatted(
                                     auction.name(), prospects(cluster, Futures.await(sent.holders())), howToRepeat()));
+        }
+    }
+
+    /** If this command cancelled an auction. It may take some seconds, so it comes last. */
+    final void nameValidatorsWithoutIt(Client client) {
+        if (cancelled == null) {
+            return;
+        }
+        Cluster cluster = client.cluster();
+        List<String> without =
+                Futures.await(client.exchange(key()).validatorsWithoutCancellation(cancelled.id())).stream()
+                        .map(validator ->
+                                cluster.roster().members().get(validator - 1).name())
+                        .toList();
+        if (!without.isEmpty()) {
+            note(
+                    ("Not known to have logged the cancellation: %s. Until they have, the cancelled bids are safe from only %s"
+                                    + " after the close at %s, and not from %d. To ask again, cancel it again by its id: %s")
+                            .formatted(
+                                    String.join(", ", without),
+                                    Words.count(cluster.overlap() - 1, "validator"),
+                                    Words.time(cancelled.closeNs()),
+                                    cluster.quorum() - 1,
+                                    cancelled.id()));
         }
     }
 

@@ -136,7 +136,7 @@ public final class AuctionCommand {
         @Override
         protected Exit run(Client client) {
             AuctionInfo auction =
-                    wait ? client.reader().end(which.current(client).id()).join() : which.closed(client);
+                    wait ? client.reader().end(which.awaited(client).id()).join() : which.closed(client);
             Result result = Futures.await(client.reader().result(auction.id())).result();
             List<Offer> sales =
                     result.lots().stream().flatMap(lot -> lot.winner().stream()).toList();
