@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Self;
+import gavel.core.ShardTree;
 import gavel.core.fetch.Fetcher;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Blocks;
@@ -50,6 +51,8 @@ final class CatchUp {
     /** Verified blocks that came before their turn. */
     private final NavigableMap<Long, Block> early = new TreeMap<>();
 
+    private boolean fedByParent;
+
     CatchUp(Self self, Replica replica, LogArchive archive, Links links, Consumer<Block> apply) {
         this.self = self;
         this.replica = replica;
@@ -84,6 +87,11 @@ final class CatchUp {
         if (behind) {
             following.want(next);
         }
+    }
+
+    /** While its parent feeds this process, the next block is probably on its way. If it is not, the next tick asks. */
+    long expectedHeight() {
+        return replica.height() + (fedByParent ? 1 : 0);
     }
 
     void askAnother() {
@@ -161,6 +169,9 @@ final class CatchUp {
                 listings.received(block.height(), from);
                 archive.put(block);
             } else {
+                if (block.height() > replica.height()) {
+                    fedByParent = ShardTree.parent(self).filter(from::equals).isPresent();
+                }
                 following.received(block.height(), from);
                 early.put(block.height(), block);
             }

@@ -180,7 +180,7 @@ public final class ControlLog {
             case LogMessage.Status status -> {
                 links.onStatus(from, status);
                 agree(from, it -> status.lock().ifPresent(lock -> it.locks().onShown(from.validator(), lock)));
-                if (status.height() > replica.height()) {
+                if (status.height() > catchUp.expectedHeight()) {
                     catchUp.advance();
                 }
             }

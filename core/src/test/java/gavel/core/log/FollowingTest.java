@@ -56,6 +56,26 @@ class FollowingTest {
     }
 
     @Test
+    void aProcessThatItsParentFeedsDoesNotFetchTheNextBlockAtAPeersWord() {
+        use(new Market(TestCluster.of(3, 2, 2)));
+        order(market.list("day"));
+        Peer fed = new Peer(1, 1);
+        net.runMs(1000);
+        net.traffic.clear();
+        // Its parent's copy has not come yet when a peer tells of the block.
+        net.lose = packet -> packet.to().equals(fed) && packet.message() instanceof LogMessage.Blocks;
+        net.log(1).submit(market.order(Market.enrol("alice", 1)));
+        net.runMs(20);
+        assertThat(net.traffic)
+                .anyMatch(packet -> packet.to().equals(fed)
+                        && packet.message() instanceof LogMessage.Status status
+                        && status.height() == 2)
+                .noneMatch(packet -> packet.message() instanceof LogMessage.FetchBlocks);
+        net.lose = _ -> false;
+        assertThat(net.msUntilHeight(2)).isLessThan(110);
+    }
+
+    @Test
     void aShardFollowsThoughTheOneAboveItIsDown() {
         use(new Market(TestCluster.of(3, 2, 8)));
         IntStream.rangeClosed(1, 3).forEach(validator -> net.kill(validator, 1));
@@ -116,7 +136,7 @@ class FollowingTest {
 
     @Test
     void anEmptyDiskJoinsFromASnapshotAndStillProvesAnOldListing() {
-        order(market.list("long"));
+        order(market.list("long", 2));
         days(10);
         net.kill(5, 0);
         net.wipe(5);

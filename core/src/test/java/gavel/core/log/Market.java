@@ -28,7 +28,9 @@ import gavel.protocol.tally.RowsStored;
 import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 final class Market {
     final TestCluster keys;
     final Cluster cluster;
+    private final Map<String, Long> closes = new HashMap<>();
     private long issuedNs;
 
     Market(TestCluster keys) {
@@ -95,6 +98,12 @@ final class Market {
         return new Instruction.ListAuction(listing(name), sealer.reserves(List.of(Money.ZERO), new Random(1)));
     }
 
+    /** Otherwise all close together, and so in the order listed. */
+    Instruction.ListAuction list(String name, long closeNs) {
+        closes.put(name, closeNs);
+        return list(name);
+    }
+
     Digest id(String name) {
         return listing(name).id(cluster);
     }
@@ -133,8 +142,8 @@ final class Market {
                 new CertifiedResult(result, certify(0, result.summary().statement())), stored));
     }
 
-    private static Listing listing(String name) {
-        return new Listing(name, 1, List.of(Listing.Lot.named("lot")));
+    private Listing listing(String name) {
+        return new Listing(name, closes.getOrDefault(name, 1L), List.of(Listing.Lot.named("lot")));
     }
 
     private Certificate certify(int shard, Digest statement) {
