@@ -38,6 +38,9 @@ final class ReadBarrier {
 
     private static final long LONGEST_NS = Duration.ofSeconds(5).toNanos();
 
+    /** A read keeps its request in memory, even once its sender has hung up. */
+    static final int MAX_READERS = 16_384;
+
     /** The reads that wait for the answers to one question, or to any later one. */
     private static final class Group {
         final List<Consumer<Freshness>> readers = new ArrayList<>();
@@ -57,6 +60,7 @@ final class ReadBarrier {
     private long lastQuestion;
     private long nextQuestionNs;
     private int standIn;
+    private int readers;
 
     ReadBarrier(Self self, Ledger ledger, Proofs proofs) {
         this.self = self;
@@ -70,7 +74,10 @@ final class ReadBarrier {
     void await(Consumer<Freshness> reader) {
         if (ledger.successor().isPresent()) {
             reader.accept(Freshness.CURRENT);
+        } else if (readers >= MAX_READERS) {
+            reader.accept(Freshness.BEHIND);
         } else {
+            readers++;
             gathering().readers.add(reader);
         }
     }
@@ -123,6 +130,7 @@ final class ReadBarrier {
             Freshness freshness = freshness(group, waitedNs);
             boolean mayRead = freshness != Freshness.BEHIND;
             if ((mayRead || waitedNs >= LONGEST_NS) && asked.remove(group)) {
+                readers -= group.readers.size();
                 group.readers.forEach(reader -> reader.accept(freshness));
                 if (mayRead) {
                     group.otherShardsQuestions.forEach((peer, question) -> self.send(

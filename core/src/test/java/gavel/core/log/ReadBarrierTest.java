@@ -109,6 +109,21 @@ class ReadBarrierTest {
         assertThat(told).containsExactly(Freshness.WITHOUT_QUORUM);
     }
 
+    @Test
+    void readsPastTheLimitAreTurnedAwayAtOnceAndOnlyWhileTheOthersWait() {
+        commitBehindTheBackOf(7);
+        for (int reads = 0; reads <= ReadBarrier.MAX_READERS; reads++) {
+            read(7, 0);
+            net.runMs(reads % 4096 == 0 ? 100 : 0);
+        }
+        assertThat(told).containsExactly(Freshness.BEHIND);
+        net.lose = _ -> false;
+        net.msUntil(() -> told.size() > ReadBarrier.MAX_READERS);
+        read(7, 0);
+        net.runMs(100);
+        assertThat(told.getLast()).isEqualTo(Freshness.CURRENT);
+    }
+
     private void commitBehindTheBackOf(int validator) {
         net.lose = packet -> packet.to().validator() == validator
                 && !(packet.message() instanceof LogMessage.AskHeight || packet.message() instanceof LogMessage.Height);
