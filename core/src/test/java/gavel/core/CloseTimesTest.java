@@ -27,6 +27,22 @@ class CloseTimesTest {
         assertThat(times.latest().orElseThrow()).hasToString("rows 50, unlock 30");
     }
 
+    @Test
+    void auctionsThatCloseTogetherEachHaveTheirTimes() {
+        host.runMs(1);
+        Listing first = closingNow("first");
+        Listing second = closingNow("second");
+        times.reach(first, Step.REPORTS);
+        times.reach(second, Step.REPORTS);
+        host.runMs(30);
+        times.reach(first, Step.SETTLEMENT);
+        host.runMs(20);
+        times.reach(second, Step.SETTLEMENT);
+        assertThat(times.recent())
+                .map(one -> one.auction() + ": " + one)
+                .containsExactly("first: reports 0, settlement 30", "second: reports 0, settlement 50");
+    }
+
     private Listing closingNow(String name) {
         return new Listing(name, host.wallNs(), List.of(Listing.Lot.named("lot")));
     }

@@ -23,6 +23,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The verified commands that wait for a block, and their way to the leader. A command goes to the leader at once. If
@@ -51,6 +52,9 @@ final class Pool {
 
         /** Whether it is this process that must get the command known. */
         boolean ours;
+
+        /** Whether it {@link Ledger#mustWait}, for which no leader is to blame. */
+        boolean early;
 
         long sinceNs;
         long resendNs;
@@ -114,6 +118,7 @@ final class Pool {
         }
         Waiting entry = waiting.computeIfAbsent(
                 subject, _ -> new Waiting(command, bytes, self.host().monotonicNs()));
+        entry.early = ledger.mustWait(command);
         offers.onHeld(subject);
         if (ours && !entry.ours) {
             entry.ours = true;
@@ -149,7 +154,7 @@ final class Pool {
     Optional<Body> body() {
         List<Command> commands = new ArrayList<>();
         long bytes = Integer.BYTES;
-        for (Waiting entry : waiting.values()) {
+        for (Waiting entry : due().toList()) {
             boolean fits = commands.size() < Body.MAX_COMMANDS && bytes + entry.bytes <= Body.MAX_BYTES;
             if (fits && !(entry.command instanceof Order)) {
                 commands.add(entry.command);
@@ -157,7 +162,7 @@ final class Pool {
             }
         }
         if (commands.isEmpty()) {
-            waiting.values().stream().findFirst().ifPresent(entry -> commands.add(entry.command));
+            due().findFirst().ifPresent(entry -> commands.add(entry.command));
         }
         return commands.isEmpty() ? Optional.empty() : Optional.of(new Body(commands));
     }
@@ -165,15 +170,12 @@ final class Pool {
     /** How long the leader has kept the longest-waiting command waiting. */
     OptionalLong longestWaitNs() {
         long nowNs = self.host().monotonicNs();
-        return waiting.values().stream()
-                .mapToLong(entry -> nowNs - entry.sinceNs)
-                .max();
+        return due().mapToLong(entry -> nowNs - entry.sinceNs).max();
     }
 
     /** Whether a cut or a hold is waiting. */
     boolean holdsUpResult() {
-        return waiting.values().stream()
-                .anyMatch(
+        return due().anyMatch(
                         entry -> entry.command instanceof Command.Close || entry.command instanceof Command.HoldShard);
     }
 
@@ -200,7 +202,10 @@ final class Pool {
             }
         }
         for (Waiting entry : waiting.values()) {
-            if (entry.excuses > 0) {
+            if (entry.early) {
+                entry.early = ledger.mustWait(entry.command);
+                entry.sinceNs = self.host().monotonicNs();
+            } else if (entry.excuses > 0) {
                 entry.excuses--;
                 entry.sinceNs = self.host().monotonicNs();
             }
@@ -220,6 +225,10 @@ final class Pool {
                 resend(entry);
             }
         }
+    }
+
+    private Stream<Waiting> due() {
+        return waiting.values().stream().filter(entry -> !entry.early);
     }
 
     private void checkNext(Digest subject, Deque<Offered> rivals) {

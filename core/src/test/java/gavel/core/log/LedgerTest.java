@@ -5,8 +5,10 @@ import static gavel.core.log.Market.enrol;
 import static gavel.core.log.Market.key;
 import static gavel.core.log.Market.payOut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import gavel.core.TestCluster;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.protocol.ledger.Account;
@@ -227,6 +229,35 @@ class LedgerTest {
         ledger.restore(Snapshot.of(ledger.snapshot().pages()));
         assertThat(ledger.auction(market.id("day")).orElseThrow().blinds())
                 .isEqualTo(((Command.Publish) blind).copies());
+    }
+
+    @Test
+    void aSnapshotThatMovesACloseIsRefusedBeforeAnythingChanges() {
+        list("other");
+        Instruction.ListAuction day = list("day").terms();
+        close("other");
+        apply(market.settle("other", "alice", 5));
+        Snapshot real = ledger.snapshot();
+        Snapshot.OpenAuction open = real.open().getFirst();
+        var moved =
+                new Instruction.ListAuction(new Listing("day", 2, day.listing().lots()), day.reserves());
+        Snapshot forged = new Snapshot(
+                real.version(),
+                real.height(),
+                real.accounts(),
+                List.of(new Snapshot.OpenAuction(
+                        open.id(), open.number(), open.listedAt(), moved, List.of(), List.of())),
+                real.ended(),
+                real.orders(),
+                real.predecessor(),
+                real.successor(),
+                real.payouts(),
+                real.upgrade());
+
+        Ledger empty = new Ledger(KEYS.cluster());
+        assertThatIllegalArgumentException().isThrownBy(() -> empty.restore(forged));
+        assertThat(empty.height()).isZero();
+        assertThat(empty.accountCount()).isZero();
     }
 
     private static List<String> paid(Ledger ledger) {

@@ -11,6 +11,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 
 /** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
@@ -31,7 +32,7 @@ public final class Monitor {
     private volatile Warmth warmth = Warmth.SKIPPED;
     private Health logged;
     private int skewedLooks;
-    private long loggedCloseNs;
+    private List<CloseTimes.Times> loggedTimes = List.of();
 
     /** Call it before the core thread starts. */
     public Monitor(Validator validator, CoreThread core, Network<?> network, Logger log) {
@@ -113,15 +114,20 @@ public final class Monitor {
             log.info("a quorum is heard voting");
         }
         watchClock(now);
-        validator.self().closeTimes().latest().ifPresent(this::logOnceSettled);
+        logSettlements();
         core.after(PERIOD, this::look);
     }
 
-    private void logOnceSettled(CloseTimes.Times times) {
-        if (times.closeNs() != loggedCloseNs && times.steps().containsKey(CloseTimes.Step.SETTLEMENT)) {
-            loggedCloseNs = times.closeNs();
-            log.info("auction {} is settled; ms after the close: {}", times.auction(), times);
+    private void logSettlements() {
+        List<CloseTimes.Times> settled = validator.self().closeTimes().recent().stream()
+                .filter(times -> times.steps().containsKey(CloseTimes.Step.SETTLEMENT))
+                .toList();
+        for (CloseTimes.Times times : settled) {
+            if (loggedTimes.stream().noneMatch(times::isOfSameAuction)) {
+                log.info("auction {} is settled; ms after the close: {}", times.auction(), times);
+            }
         }
+        loggedTimes = settled;
     }
 
     private void watchClock(Health now) {

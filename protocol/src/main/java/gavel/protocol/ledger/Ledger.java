@@ -177,6 +177,21 @@ public final class Ledger {
         };
     }
 
+    /**
+     * Whether a wanted command must wait for a later block: a shard's cut waits for its cuts of the auctions with the same
+     * close that were listed before, so that those close first. Voters see to it, since older logs have such blocks.
+     */
+    public boolean mustWait(Command command) {
+        return command instanceof Command.Close close
+                && is(
+                        close.auction(),
+                        auction -> unsettled.values().stream()
+                                .anyMatch(other -> other.number() < auction.number()
+                                        && other.listing().closeNs()
+                                                == auction.listing().closeNs()
+                                        && other.cut(close.shard()).isEmpty()));
+    }
+
     /** What would become of a wanted order if the next block held it alone. It changes nothing. */
     public Outcome judge(Order order) {
         return ruling(order).outcome();
@@ -225,8 +240,17 @@ public final class Ledger {
                 upgrade);
     }
 
-    /** Jumps to a later, verified state of the same log. Auctions already handed out follow the jump. */
+    /**
+     * Jumps to a later, verified state of the same log. Auctions already handed out follow the jump. It throws, and changes
+     * nothing, if a listing is not the one that its id hashes: bids are sealed to the id, and opened at the listing's close.
+     */
     public void restore(Snapshot snapshot) {
+        for (Snapshot.OpenAuction open : snapshot.open()) {
+            if (!open.terms().listing().id(cluster).equals(open.id())) {
+                throw new IllegalArgumentException(
+                        "the checkpoint has a listing that is not that of auction " + open.id());
+            }
+        }
         height = snapshot.height();
         checkpointHeight = height;
         judged = null;

@@ -1,0 +1,66 @@
+package gavel.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.LogNet;
+import gavel.core.TestCluster;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Stage;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two auctions with one close, in two shards. The cuts of the one listed second are ready first. */
+class SameCloseTest {
+    private final Market market = new Market(TestCluster.of(4, 3, 2));
+    private final LogNet net = new LogNet(market.keys);
+
+    @BeforeEach
+    void list() {
+        net.log(1).submit(market.order(market.list("first")));
+        net.msUntilHeight(1);
+        net.log(1).submit(market.order(market.list("second")));
+        net.msUntilHeight(2);
+    }
+
+    @Test
+    void theSecondWaitsForEveryShardOfTheFirstAndNoLeaderIsDeposedForThat() {
+        long view = net.log(1).view();
+        cut("second", 0);
+        cut("second", 1);
+        cut("first", 0);
+        net.runMs(10_000);
+        assertThat(stages()).containsExactly(Stage.OPEN, Stage.OPEN);
+        cut("first", 1);
+        net.runMs(1000);
+        assertThat(stages()).containsExactly(Stage.CLOSED, Stage.OPEN);
+        assertThat(net.log(1)
+                        .ledger()
+                        .auction(market.id("second"))
+                        .orElseThrow()
+                        .cut(1))
+                .isPresent();
+        assertThat(net.log(1).view()).isEqualTo(view);
+    }
+
+    @Test
+    void theSecondClosesIfTheFirstIsCancelled() {
+        cut("second", 0);
+        cut("second", 1);
+        net.runMs(1000);
+        net.log(1).submit(market.order(new Instruction.Cancel(market.id("first"), "Storm")));
+        net.runMs(1000);
+        assertThat(stages()).containsExactly(Stage.CLOSED);
+    }
+
+    private void cut(String name, int shard) {
+        for (int validator = 1; validator <= 4; validator++) {
+            net.node(validator, shard).log().submit(market.close(name, shard));
+        }
+    }
+
+    private List<Stage> stages() {
+        return net.log(1).ledger().unsettled().stream().map(Auction::stage).toList();
+    }
+}
