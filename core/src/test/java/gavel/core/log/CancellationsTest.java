@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cancellation given without a quorum, among 7 validators of which 5 make one. */
 class CancellationsTest {
@@ -87,6 +88,38 @@ class CancellationsTest {
         net.msUntil(() -> net.log(1).ledger().accountCount() == 1);
         net.log(1).submit(market.settle("day", "alice", 0));
         net.msUntil(() -> net.log(1).ledger().lastSettled().isPresent());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a quorum that has not heard of a cancellation closes the auction",
+            withExceptions = AssertionError.class)
+    void oneThatReachesOnlyValidatorsOutsideTheReturningQuorumHolds() {
+        net.runMs(1000);
+        IntStream.rangeClosed(1, 5).forEach(validator -> net.kill(validator, 0));
+        hold(6, 7);
+        IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
+        net.start(1, 2, 3, 4, 5);
+        closeEverywhere();
+        assertThat(stageOnceDecided()).isEqualTo(Stage.CANCELLED);
+    }
+
+    /** Validators 1 to 4, one fewer than a quorum, each run a second process that has not seen the cancellation. */
+    @Test
+    @ExpectedToFail(
+            value = "liars can show a validator that missed a cancellation a log in which the auction closes",
+            withExceptions = AssertionError.class)
+    void aCancelledAuctionNeverClosesAtAnHonestValidatorThoughAlmostAQuorumLies() {
+        LogNet forked = new LogNet(market.keys);
+        forked.log(1).submit(market.order(market.list("day")));
+        forked.msUntilHeight(1);
+        net.kill(7, 0);
+        IntStream.of(5, 6).forEach(validator -> forked.kill(validator, 0));
+        net.log(1).submit(cancel);
+        net.msUntilHeight(2);
+        forked.logs().forEach(log -> log.submit(market.close("day", 0)));
+        forked.runMs(5000);
+        assertThat(stage(forked.log(7))).isNotEqualTo(Stage.CLOSED);
     }
 
     private List<Boolean> hold(int... validators) {

@@ -1,0 +1,15 @@
+# Without `--auction`, results were another day's
+
+**Found by** a model tester's reading of the client, and then shown on real processes.
+
+**How it showed.** The quorum was lost over Tuesday's close. `auction results` and `exchange settlement` printed Monday's figures and exited with 0.
+`account winnings` and `auction rows` chose the same way.
+
+**Cause.** They took the last auction that had a close entry, and passed over one that was sealed, postponed or cancelled.
+
+**Fix.** They take the auction whose close came last by the validators' clocks, or the one that took its place, and say why it has no result.
+`results --wait` waits for an auction that is being opened before one that is still open.
+
+**Cost.** One more question to the validators. Once the close of a cancelled auction has passed, an earlier day's results need `--auction`.
+
+**Test.** `LatestDueTest`.

@@ -1,0 +1,23 @@
+# A repeated `postpone` cancelled or revived an auction
+
+**Found by** independent model testers of the ledger and of the log, with two triggers.
+
+**How it showed.** With a close such as `+1h`, the very same command cancelled the auction that it had listed, with its acknowledged bids,
+if the auction before had been cancelled for another reason. After a further `postpone` or `cancel`, it cancelled the present auction or listed a called-off one again.
+
+**Cause.** A repeat was known only by the reason of the cancellation just before the latest auction, and only while that auction was open. The
+postponement of an auction that was cancelled already leaves its reason nowhere in the ledger.
+
+**Fix.** The command looks at every auction of that name that took a cancelled one's place and has these lots. Each listing leaves a note beside
+its salt, with the reason and a keyed digest of the reserves. A note can only show that the command is new. Where there is none, the command is refused,
+so a second machine or a lost folder is safe. It also no longer prints "Cancelled" when it cancelled nothing.
+
+Refusing to postpone a cancelled auction would have been simpler, but breaks a use that works. Recording further reasons in the ledger would have
+needed new state and a new route.
+
+**Cost.** Without the notes, a second postponement of the same lots needs a close with a date. So does one with the lots, reserves and reason of
+any earlier postponement of that name.
+
+**Tests.** `PostponeTest`: `theRepeatOfOneThatFollowedACancellationLeavesTheNewAuctionAloneFromAnyFolder` and `aRepeatAfterFurtherOrdersNeitherCancelsNorRevives`.
+The last step of `aRepeatWithACloseFromNowLeavesTheNewAuctionAlone` expected the revival itself. It now expects a refusal, and that a correction of the reserves
+that was cut short still finishes. The scripts `ledger-postpone-repeat-cancels-bids` and `log-postpone-repeat-after-later-order` pass unchanged.
