@@ -10,37 +10,20 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Order;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** The exchange's orders, and the balances that only it and their owners may read. */
+/** The balances that only the exchange and their owners may read. */
 final class AccountRoutes {
     private static final int CATCH_UP_MS = 3_000;
 
     private final Backend backend;
-    private final Bodies orderBodies = new Bodies(
-            Limits.ORDER_BYTES, "an order has at most " + Limits.ORDER_BYTES + " bytes", 3 * Limits.ORDER_BYTES);
 
     AccountRoutes(Backend backend) {
         this.backend = backend;
-    }
-
-    void order(Request request) {
-        orderBodies.read(request, body -> {
-            request.after(
-                    Limits.LONGEST_WAIT_MS,
-                    () -> request.fail(new Problem(
-                            Problem.Kind.NOT_READY, "the order is not logged yet; send the same one again")));
-            backend.slowly(request, () -> {
-                Order order = Request.parse("the order", () -> Wire.decode(Order.class, body));
-                backend.onCore(request, () -> backend.validator().log().order(order, request::reply));
-            });
-        });
     }
 
     void account(Request request) {

@@ -76,7 +76,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.STATUS, auctions::status),
                 get(Urls.account(":account"), accounts::account),
                 get(Urls.ACCOUNTS, accounts::accounts),
-                post(Urls.ORDERS, accounts::order),
+                post(Urls.ORDERS, new OrderRoute(backend)::order),
                 get(Urls.HEIGHT, exchange::height),
                 post(Urls.CANCELLATIONS, exchange::cancellation),
                 get(Urls.PAYOUTS, exchange::payouts),

@@ -81,6 +81,11 @@ final class Backend implements AutoCloseable {
         return readers(name, 1, 0, mostWeight);
     }
 
+    /** A thread of its own that yields the processor, for arithmetic that anyone can ask for. */
+    FairQueue queueForOneYieldingThread(String name) {
+        return readers(name, 1, NICENESS);
+    }
+
     void onCore(Request request, Runnable step) {
         request.on(core, () -> {
             requireRecovered();

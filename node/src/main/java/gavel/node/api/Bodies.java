@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 /**
  * Reads request bodies. Large ones share a budget and have a deadline, so that slow senders cannot fill the heap. When
  * the budget is spent, the body that has been arriving for longest gives way, so they cannot keep out a quick sender
- * either. Small ones have neither limit: the server bounds their number.
+ * either. Small ones have neither limit: the server bounds their number. A body that has arrived is charged to its
+ * connection.
  */
 final class Bodies {
     private static final int SMALL_BYTES = 4096;
@@ -86,8 +87,10 @@ final class Bodies {
 
         @Override
         public void end() {
+            byte[] whole = body.toByteArray();
             if (stop()) {
-                request.survive(() -> then.accept(body.toByteArray()));
+                request.incoming().charge().add(whole.length);
+                request.survive(() -> then.accept(whole));
             }
         }
 
@@ -103,6 +106,8 @@ final class Bodies {
             }
             stopped = true;
             cancelDeadline.run();
+            // The request may stay open for long, and these bytes are no longer in the budget.
+            body = new ByteArrayOutputStream(0);
             if (charged > 0) {
                 release(this);
             }
@@ -111,8 +116,6 @@ final class Bodies {
 
         private void refuse(Problem.Kind kind, String detail) {
             if (stop()) {
-                // The request may stay open for long, and its bytes are no longer in the budget.
-                body = new ByteArrayOutputStream(0);
                 request.fail(new Problem(kind, detail));
             }
         }

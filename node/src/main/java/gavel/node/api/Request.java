@@ -113,17 +113,13 @@ final class Request {
         }
     }
 
-    /** Guards {@code step} in this connection's turn on another thread, unless the client has gone by then. */
+    /** Guards {@code step} in this connection's turn on another thread, unless the request is over by then. */
     void on(FairQueue queue, Runnable step) {
         on(queue, 1, step);
     }
 
     void on(FairQueue queue, int weight, Runnable step) {
-        boolean queued = queue.offer(caller(), weight, () -> {
-            if (caller().isOpen()) {
-                guard(step);
-            }
-        });
+        boolean queued = queue.offer(caller(), weight, incoming.charge().unlessOver(() -> guard(step)));
         if (!queued) {
             caller().refusedAsBusy();
             fail(new Problem(Problem.Kind.BUSY, "too many requests are waiting"));
@@ -134,9 +130,9 @@ final class Request {
         incoming.execute(() -> survive(step));
     }
 
-    /** Runs {@code step} on the request's loop after a wait. Returns what cancels it. */
+    /** Runs {@code step} on the request's loop after a wait, unless the request is over by then. Returns what cancels it. */
     Runnable after(long delayMs, Runnable step) {
-        return incoming.after(delayMs, () -> survive(step));
+        return incoming.charge().timer(() -> survive(step), due -> incoming.after(delayMs, due));
     }
 
     byte[] encode(Object value) {

@@ -134,6 +134,7 @@ final class ResultRoutes {
             throw new Problem(Problem.Kind.BUSY, "too many readers are waiting");
         }
         waiting.put(request, waiter);
+        request.incoming().charge().whenOver(() -> waiting.remove(request));
         // The result may have come since the first look.
         look(request, waiter);
         request.onLoop(() -> request.after(waitMs, () -> {

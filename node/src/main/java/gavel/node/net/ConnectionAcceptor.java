@@ -150,7 +150,10 @@ final class ConnectionAcceptor implements AutoCloseable {
         caller.execute(() -> caller.moveTo(http.childGroup().next(), () -> {
             // A tick answers many requests at once, and those of one connection then share a system call.
             channel.pipeline()
-                    .addLast(new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true), http.childHandler());
+                    .addLast(
+                            new FirstWriteError(),
+                            new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true),
+                            http.childHandler());
             ready.run();
         }));
     }

@@ -9,8 +9,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +24,26 @@ import org.jspecify.annotations.Nullable;
 final class FramedConnection extends ByteToMessageDecoder {
     private static final byte[] NOTHING = {};
 
+    /** What a request holds while it waits, beside the text of its head. */
+    private static final int REQUEST_BYTES = 1 << 10;
+
     private final Caller caller;
     private final Consumer<Incoming> routes;
+    private final Quota heldBytes;
     private final ReplyQueue replies;
+    private final Set<Charge> unanswered = new HashSet<>(2);
     private @Nullable EventLoopGroup knownLoops;
 
     /** The request whose body is arriving. */
     private @Nullable Request arriving;
 
     private int bytesToCome;
-    private int unanswered;
 
-    FramedConnection(Caller caller, Consumer<Incoming> routes, Quota unreadBytes, EventLoopGroup knownLoops) {
+    FramedConnection(Caller caller, Consumer<Incoming> routes, Quota heldBytes, EventLoopGroup knownLoops) {
         this.caller = caller;
         this.routes = routes;
-        this.replies = new ReplyQueue(caller, unreadBytes, this::moveIfKnown);
+        this.heldBytes = heldBytes;
+        this.replies = new ReplyQueue(caller, heldBytes, this::moveIfKnown);
         this.knownLoops = knownLoops;
     }
 
@@ -73,17 +80,20 @@ final class FramedConnection extends ByteToMessageDecoder {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         replies.discard();
+        unanswered.forEach(Charge::end);
+        unanswered.clear();
         if (arriving != null && arriving.reader != null) {
             arriving.reader.abandon();
         }
     }
 
     private void begin(Frames.RequestHead head) {
-        if (++unanswered > Frames.MOST_UNANSWERED) {
+        if (unanswered.size() >= Frames.MOST_UNANSWERED) {
             Tls.drop(caller.channel());
             return;
         }
         Request request = new Request(head);
+        unanswered.add(request.charge);
         arriving = request;
         bytesToCome = Math.max(0, head.bodyBytes());
         if (head.path().equals(Frames.PING)) {
@@ -102,12 +112,21 @@ final class FramedConnection extends ByteToMessageDecoder {
 
     private final class Request implements Incoming {
         private final Frames.RequestHead head;
+        private final Charge charge;
         private @Nullable BodyReader reader;
         private volatile boolean withoutQuorum;
         private boolean answered;
 
         Request(Frames.RequestHead head) {
             this.head = head;
+            int text = head.path().length() + head.authorization().orElse("").length();
+            // A text takes two bytes for each character if one of them is not Latin.
+            this.charge = new Charge(heldBytes, caller, REQUEST_BYTES + 2L * text);
+        }
+
+        @Override
+        public Charge charge() {
+            return charge;
         }
 
         void add(byte[] part, boolean last) {
@@ -191,7 +210,8 @@ final class FramedConnection extends ByteToMessageDecoder {
         private void end(int status, byte[] body, int ownBytes) {
             if (!answered) {
                 answered = true;
-                unanswered--;
+                unanswered.remove(charge);
+                charge.end();
                 replies.add(
                         new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum).bytes(), body, ownBytes);
             }

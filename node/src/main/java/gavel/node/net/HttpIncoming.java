@@ -17,6 +17,7 @@ public final class HttpIncoming implements Incoming {
     private final RoutingContext http;
     private final Context loop;
     private final Optional<Caller> caller;
+    private final Charge charge;
     private final boolean wantsWire;
     private volatile boolean withoutQuorum;
 
@@ -24,6 +25,7 @@ public final class HttpIncoming implements Incoming {
         this.http = http;
         this.loop = http.vertx().getOrCreateContext();
         this.caller = Caller.of(http);
+        this.charge = ServerLoop.of(http).orElseThrow().charge(http.response());
         this.wantsWire = Accept.prefersWire(http);
     }
 
@@ -31,6 +33,11 @@ public final class HttpIncoming implements Incoming {
     @Override
     public Caller caller() {
         return caller.orElseThrow();
+    }
+
+    @Override
+    public Charge charge() {
+        return charge;
     }
 
     @Override
@@ -97,7 +104,7 @@ public final class HttpIncoming implements Incoming {
         if (body.length > 0) {
             end(200, mediaType(), body);
         } else if (begin(204)) {
-            http.response().end();
+            Unread.end(http);
         }
     }
 

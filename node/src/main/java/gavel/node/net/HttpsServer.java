@@ -40,21 +40,21 @@ public final class HttpsServer implements AutoCloseable {
     /** An unfinished request holds its headers, and 4 KiB of body that no route has a budget for. */
     private static final int HEAP_BYTES_PER_UNFINISHED = 64 << 10;
 
-    private static final int HEAP_PARTS_PER_UNREAD = 8;
+    private static final int HEAP_PARTS_PER_HELD = 8;
     /** So that even a small heap has room for the largest reply. */
-    private static final long LEAST_UNREAD_BYTES = 64 << 20;
+    private static final long LEAST_HELD_BYTES = 64 << 20;
 
     /**
      * The bounds on what all clients together can make the server hold.
      *
      * @param unfinished requests that were begun and not sent to their end, even if they have been refused
-     * @param unreadBytes replies that wait for their clients to read
+     * @param heldBytes requests that wait for their replies, and replies that wait for their clients to read
      */
-    record Bounds(long connections, long unfinished, long unreadBytes) {}
+    record Bounds(long connections, long unfinished, long heldBytes) {}
 
     private final Site site;
     private final Quota unfinished;
-    private final Quota unreadBytes;
+    private final Quota heldBytes;
     private final ConnectionAcceptor acceptor;
     private final Vertx vertx;
     private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
@@ -69,13 +69,13 @@ public final class HttpsServer implements AutoCloseable {
                 new Bounds(
                         maxConnections(),
                         Math.max(Frames.MOST_UNANSWERED, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED),
-                        Math.max(LEAST_UNREAD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_UNREAD)));
+                        Math.max(LEAST_HELD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_HELD)));
     }
 
     HttpsServer(Site site, Bounds bounds) {
         this.site = site;
         this.unfinished = new Quota(bounds.unfinished());
-        this.unreadBytes = new Quota(bounds.unreadBytes());
+        this.heldBytes = new Quota(bounds.heldBytes());
         this.acceptor = new ConnectionAcceptor(site, bounds.connections(), this::framed);
         ListeningTransport transport = new ListeningTransport(acceptor::listener);
         this.knownLoops = new MultiThreadIoEventLoopGroup(
@@ -99,7 +99,7 @@ public final class HttpsServer implements AutoCloseable {
         Supplier<Deployable> server = () -> context -> {
             Router router = Router.router(vertx);
             routes.accept(router);
-            ServerLoop loop = new ServerLoop(context, router, acceptor, unfinished, unreadBytes);
+            ServerLoop loop = new ServerLoop(context, router, acceptor, unfinished, heldBytes);
             return vertx.createHttpServer(options)
                     .connectionHandler(loop::admit)
                     // A client that hangs up is no news, and could fill the log.
@@ -142,7 +142,7 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     private FramedConnection framed(Caller caller) {
-        return new FramedConnection(caller, framedRoutes, unreadBytes, knownLoops);
+        return new FramedConnection(caller, framedRoutes, heldBytes, knownLoops);
     }
 
     /** Vert.x gets each connection with its TLS already done, and tells the versions of HTTP apart by their first bytes. */

@@ -27,6 +27,9 @@ public interface Incoming {
 
     Caller caller();
 
+    /** For any thread. */
+    Charge charge();
+
     boolean isPost();
 
     /** The path, and the query if there is one. */

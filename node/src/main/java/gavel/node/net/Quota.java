@@ -1,11 +1,13 @@
 package gavel.node.net;
 
+import gavel.protocol.api.Limits;
 import io.vertx.core.Future;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds something that clients make the server hold, and that their protocols limit only for each connection. Past the bound the
@@ -13,13 +15,16 @@ import java.util.Optional;
  * neither one greedy connection nor a crowd of slow ones can keep it out. Safe for any thread.
  */
 final class Quota {
+    /** An honest client whose long polls overlap is never without one, and is no worse for that. */
+    private static final long OLDEST_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LONGEST_WAIT_MS);
+
     private record Holding(long amount, long sinceNs) {
         Holding plus(long more) {
             return new Holding(amount + more, sinceNs);
         }
 
         double burden(long nowNs) {
-            return (double) amount * (nowNs - sinceNs);
+            return (double) amount * Math.min(nowNs - sinceNs, OLDEST_NS);
         }
     }
 

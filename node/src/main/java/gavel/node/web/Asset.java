@@ -46,7 +46,8 @@ final class Asset {
                 .putHeader("x-content-type-options", "nosniff");
         String encodings = Objects.requireNonNullElse(http.request().getHeader(HttpHeaders.ACCEPT_ENCODING), "");
         if (tag.equals(http.request().getHeader(HttpHeaders.IF_NONE_MATCH))) {
-            response.setStatusCode(304).end();
+            response.setStatusCode(304);
+            Unread.end(http);
         } else if (encodings.contains("gzip")) {
             response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
             Unread.endShared(http, compressed);

@@ -1,9 +1,11 @@
 package gavel.node.web;
 
 import gavel.core.Peer;
+import gavel.node.net.Unread;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.Router;
 import java.util.Objects;
 
@@ -28,7 +30,10 @@ public final class Board {
     /** Call it on each event loop. */
     public void mount(Router router) {
         if (self.shard() != 0) {
-            router.get("/").handler(http -> http.redirect(address(cluster, self.validator())));
+            router.get("/").handler(http -> {
+                http.response().setStatusCode(302).putHeader(HttpHeaders.LOCATION, address(cluster, self.validator()));
+                Unread.end(http);
+            });
             return;
         }
         page.mount(router);

@@ -65,7 +65,8 @@ final class ShardRelay {
                 .setMethod(HttpMethod.GET)
                 .setHost(endpoint.urlHost())
                 .setPort(endpoint.apiPort())
-                .setURI(http.pathParam("path") + (query == null ? "" : "?" + query))
+                // The first value of a name counts. A long poll would hold one of the few connections.
+                .setURI(http.pathParam("path") + "?waitMs=0" + (query == null ? "" : "&" + query))
                 .putHeader(HttpHeaders.ACCEPT, Urls.WIRE_TYPE)
                 .setTimeout(TIMEOUT_MS);
         Context loop = http.vertx().getOrCreateContext();
@@ -80,7 +81,10 @@ final class ShardRelay {
                     http.response().setStatusCode(reply.status()).putHeader(HttpHeaders.CONTENT_TYPE, Urls.WIRE_TYPE);
                     Unread.end(http, reply.body());
                 })
-                .onFailure(_ -> http.response().setStatusCode(502).end());
+                .onFailure(_ -> {
+                    http.response().setStatusCode(502);
+                    Unread.end(http);
+                });
     }
 
     private CompletionStage<Relayed> ask(RequestOptions request, InetSocketAddress at) {

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Peer;
 import gavel.node.LocalRoster;
+import gavel.node.net.FairQueue;
 import gavel.node.net.HttpIncoming;
 import gavel.node.net.HttpsServer;
 import gavel.node.net.Site;
 import gavel.protocol.file.PinnedTrust;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,38 @@ class BodiesTest {
                 post(quick, BYTES);
                 assertThat(status(quick)).isEqualTo("HTTP/1.1 204");
                 assertThat(status(stalled)).isEqualTo("HTTP/1.1 503");
+            }
+        }
+    }
+
+    @Test
+    void neitherATimerNorAQueueKeepsTheBodyOfARequestThatIsAnswered(@TempDir Path folder) throws Exception {
+        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+        Bodies bodies = new Bodies(BYTES, "too large", BYTES);
+        FairQueue stalled = new FairQueue(_ -> {}, 1, Duration.ZERO, 10);
+        AtomicReference<WeakReference<byte[]>> kept = new AtomicReference<>();
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
+        try (HttpsServer server = new HttpsServer(site)) {
+            server.listen(
+                    router -> router.route().handler(http -> {
+                        Request request = new Request(new HttpIncoming(http), Map.of());
+                        bodies.read(request, body -> {
+                            kept.set(new WeakReference<>(body));
+                            request.after(Duration.ofHours(1).toMillis(), () -> request.replyEncoded(body));
+                            request.on(stalled, () -> request.replyEncoded(body));
+                            request.replyEmpty();
+                        });
+                    }),
+                    _ -> {});
+            int port = site.endpoint(site.self()).apiPort();
+            try (Socket socket = tls.getSocketFactory().createSocket(site.listenHost(), port)) {
+                post(socket, BYTES);
+                assertThat(status(socket)).isEqualTo("HTTP/1.1 204");
+                await("the body is let go", () -> {
+                    System.gc();
+                    return kept.get().refersTo(null);
+                });
             }
         }
     }

@@ -7,6 +7,8 @@ import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Tag;
 import gavel.wire.Wire;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * An instruction signed by the exchange for one cluster. The ledger decides each order once: the same bytes sent again
@@ -49,6 +51,17 @@ public record Order(long issuedNs, Content content, Signature signature) impleme
         return content instanceof After after ? after.height() < otherHeight : issuedNs < otherIssuedNs;
     }
 
+    /** Whether these bytes of an order have the exchange's signature, which takes no decoding to tell. */
+    public static boolean isSigned(Cluster cluster, byte[] encoded) {
+        int end = encoded.length - Signature.SIZE;
+        if (end < Long.BYTES) {
+            return false;
+        }
+        Digest signed =
+                signed(cluster, ByteBuffer.wrap(encoded).getLong(), Arrays.copyOfRange(encoded, Long.BYTES, end));
+        return cluster.roster().exchange().verify(signed, Signature.read(encoded, end));
+    }
+
     /** The signature stands for the content, which may be megabytes. Only the signer could make a second one. */
     @Override
     public Digest subject() {
@@ -61,6 +74,10 @@ public record Order(long issuedNs, Content content, Signature signature) impleme
     }
 
     private static Digest signed(Cluster cluster, long issuedNs, Content content) {
-        return SIGNED.hash(cluster.id(), issuedNs, Wire.encode(Content.class, content));
+        return signed(cluster, issuedNs, Wire.encode(Content.class, content));
+    }
+
+    private static Digest signed(Cluster cluster, long issuedNs, byte[] content) {
+        return SIGNED.hash(cluster.id(), issuedNs, content);
     }
 }

@@ -1,0 +1,55 @@
+package gavel.node.api;
+
+import gavel.node.net.FairQueue;
+import gavel.protocol.api.Limits;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.OrderReply;
+import gavel.wire.Wire;
+import java.util.Optional;
+
+/**
+ * Takes the exchange's orders. Anyone can send one, and decoding can cost far more than sending, so the signature is
+ * checked first, on a thread that nothing else waits for.
+ */
+final class OrderRoute {
+    /** So little is decoded whoever signed it, to tell its sender what is malformed. */
+    private static final int SMALL_BYTES = 1024;
+
+    private final Backend backend;
+    private final FairQueue thread;
+    private final Bodies bodies = new Bodies(
+            Limits.ORDER_BYTES, "an order has at most " + Limits.ORDER_BYTES + " bytes", 3 * Limits.ORDER_BYTES);
+
+    OrderRoute(Backend backend) {
+        this.backend = backend;
+        this.thread = backend.queueForOneYieldingThread("api-orders-");
+    }
+
+    void order(Request request) {
+        bodies.read(request, body -> {
+            request.after(
+                    Limits.LONGEST_WAIT_MS,
+                    () -> request.fail(new Problem(
+                            Problem.Kind.NOT_READY, "the order is not logged yet; send the same one again")));
+            request.on(thread, () -> request.survive(() -> check(request, body)));
+        });
+    }
+
+    private void check(Request request, byte[] body) {
+        if (Order.isSigned(backend.cluster(), body)) {
+            Order order = decode(body);
+            backend.onCore(request, () -> backend.validator().log().order(order, request::reply));
+            return;
+        }
+        if (body.length <= SMALL_BYTES) {
+            var _ = decode(body);
+        }
+        request.reply(new OrderReply(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""), Optional.empty()));
+    }
+
+    private static Order decode(byte[] body) {
+        return Request.parse("the order", () -> Wire.decode(Order.class, body));
+    }
+}

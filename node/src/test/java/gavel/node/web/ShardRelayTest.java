@@ -1,0 +1,52 @@
+package gavel.node.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Peer;
+import gavel.node.LocalRoster;
+import gavel.node.net.HttpsServer;
+import gavel.node.net.Site;
+import gavel.protocol.api.Urls;
+import gavel.protocol.file.PinnedTrust;
+import io.vertx.core.Vertx;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ShardRelayTest {
+    @Test
+    void aLongPollHoldsNoConnectionToAnotherShard(@TempDir Path folder) throws Exception {
+        LocalRoster roster = LocalRoster.create(folder, 3, 2, 2);
+        Site first = roster.site(new Peer(1, 0));
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(first.roster())}, null);
+        try (HttpsServer board = new HttpsServer(first);
+                HttpsServer other = new HttpsServer(roster.site(new Peer(1, 1)));
+                HttpClient browser = HttpClient.newBuilder().sslContext(tls).build()) {
+            board.listen(
+                    router -> new ShardRelay(
+                                    Vertx.currentContext().owner(),
+                                    first.roster().member(1))
+                            .mount(router),
+                    _ -> {});
+            other.listen(
+                    router -> router.route()
+                            .handler(http -> http.end(http.request().getParam("waitMs") + " ms for lot "
+                                    + http.request().getParam("lot"))),
+                    _ -> {});
+            URI rows = URI.create(first.endpoint(first.self()).apiUrl() + "/board/shards/1"
+                    + Urls.auction("0".repeat(64)) + "/rows?lot=7&waitMs=9000");
+            assertThat(browser.send(HttpRequest.newBuilder(rows).build(), HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .isEqualTo("0 ms for lot 7");
+        }
+    }
+}
