@@ -58,6 +58,8 @@ export interface OwnBid {
   /** A change to it that is stored and has no receipt. */
   pending?: "replacement" | "withdrawal";
   changeRefusal?: Reason;
+  /** Why validators have so far not taken it or its pending change, which may yet count. */
+  objection?: Reason;
 }
 
 export interface Stored {

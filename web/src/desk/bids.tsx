@@ -32,8 +32,9 @@ function describe(bid: OwnBid, { stage }: Auction, winners: Set<string> | undefi
     return winners ? ["Did not win", "plain"] : ["Outcome not read yet", "wait"];
   }
   const [own, tone] = STATES[bid.rank ? "acknowledged" : "unconfirmed"];
-  if (bid.pending) {
-    return [`${own}, ${bid.pending} pending`, "wait"];
+  if (bid.pending || bid.objection) {
+    const pending = bid.pending ? `, ${bid.pending} pending` : "";
+    return [own + pending + (bid.objection ? ` (${bid.objection.replaceAll("_", " ")})` : ""), "wait"];
   }
   return bid.changeRefusal ? [`${own}, change refused`, "wait"] : [own, tone];
 }

@@ -2,11 +2,14 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Fate;
+import gavel.client.Futures;
 import gavel.client.Views;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Wish;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -122,6 +125,40 @@ class AccountsTest extends Market {
                 .contains("the account has 1000.00 free");
         ok("exchange cancel unseen --reason Done");
         ok("exchange cancel unseen-2 --reason Done");
+    }
+
+    @Test
+    void aBidThatValidatorsTurnAwayForFundsStaysInDoubtUntilItIsTakenOrWithdrawn() throws IOException {
+        open("kept");
+        ok("bid place north 20 --deposit 2000");
+        Entries kept = storeUnsent(LARGE, 1, Optional.empty());
+        Ran turnedAway = run("bid place south 20 --deposit 9000");
+        assertThat(turnedAway.exit()).as(turnedAway.toString()).isEqualTo(Exit.UNAVAILABLE.code());
+        assertThat(ok("bid list")).contains("unconfirmed, not taken so far: the deposit is more than");
+
+        // A validator kept a copy, and delivers it once the funds are there.
+        ok("exchange credit %s --reference kept-more", file("more", "account,amount\nkept,5000"));
+        AuctionInfo auction = auction();
+        Fate late = withCluster(client -> Futures.await(
+                client.bidding(auction.id(), auction.closeNs(), 0).send(kept).getFirst()));
+        assertThat(late.rank()).isPresent();
+        ok("bid withdraw south");
+        assertThat(json("account show").path("balance").path("held").asText()).isEqualTo("2000.00");
+        ok("exchange cancel kept --reason Done");
+    }
+
+    @Test
+    void aBidLeavesTheFundsThatAPayoutAndALaterAuctionsBidNeed() throws IOException {
+        enrol("paid");
+        ok("exchange list %s --name paid-first --close +1h", file("lots", LOTS));
+        ok("exchange pay-out %s --reference paid-half", file("half", "account,amount\npaid,5000"));
+        ok("exchange list %s --name paid --close +2h", file("lots", LOTS));
+        storeUnsent(Wish.of("south", new Money(2_000), Optional.of(new Money(300_000)), ""), 1, Optional.empty());
+        assertThat(refused("bid place north 20 --deposit 2001 --auction paid-first"))
+                .contains("the account has 2000.00 free");
+        ok("bid place north 20 --deposit 2000 --auction paid-first");
+        ok("exchange cancel paid-first --reason Done");
+        ok("exchange cancel paid --reason Done");
     }
 
     @Test

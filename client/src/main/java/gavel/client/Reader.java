@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ public final class Reader {
     private static final int ROW_STREAMS = 16;
 
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
+    private static final String COUNTED = "counted=1";
     private static final int RETRY_MS = 100;
 
     private final Client client;
@@ -307,7 +309,16 @@ public final class Reader {
      * of funds.
      */
     public CompletableFuture<AccountInfo> account(String account, SigningKey key) {
-        Call call = signed(Urls.account(Names.check("account", account)), key);
+        return account(account, key, "");
+    }
+
+    /** The same once the validators have counted every entry that has a receipt by now. In a rush that can take seconds. */
+    public CompletableFuture<AccountInfo> countedAccount(String account, SigningKey key) {
+        return account(account, key, "?" + COUNTED);
+    }
+
+    private CompletableFuture<AccountInfo> account(String account, SigningKey key, String query) {
+        Call call = signed(Urls.account(Names.check("account", account)) + query, key);
         return Futures.map(
                 ask(cluster.shardOf(account), call, AccountInfo.class)
                         .until(views -> held(views, AccountInfo::balance).isBetweenHonestViews())
@@ -324,16 +335,27 @@ public final class Reader {
      * @param after an auction that has ended, and whose end the balances must include
      */
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after) {
-        List<CompletableFuture<List<Balance>>> shards = IntStream.range(0, cluster.shards())
-                .mapToObj(shard -> balances(exchange, after, shard))
-                .toList();
+        return ofEveryShard(shard -> balances(exchange, after, shard));
+    }
+
+    /** The same once the validators have counted every entry that has a receipt by now. */
+    public CompletableFuture<List<Balance>> countedBalances(SigningKey exchange) {
+        return ofEveryShard(shard -> balances(exchange, "&" + COUNTED, shard));
+    }
+
+    private CompletableFuture<List<Balance>> ofEveryShard(IntFunction<CompletableFuture<List<Balance>>> read) {
+        List<CompletableFuture<List<Balance>>> shards =
+                IntStream.range(0, cluster.shards()).mapToObj(read).toList();
         return Futures.map(
                 Futures.all(shards), all -> all.stream().flatMap(List::stream).toList());
     }
 
     /** The same for the accounts of one shard. */
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after, int shard) {
-        String query = after.map(auction -> "&after=" + auction).orElse("");
+        return balances(exchange, after.map(auction -> "&after=" + auction).orElse(""), shard);
+    }
+
+    private CompletableFuture<List<Balance>> balances(SigningKey exchange, String query, int shard) {
         return Paging.list(
                 from -> balances(shard, signed(Urls.ACCOUNTS + "?from=" + from + query, exchange)),
                 Replies.Balances::balances,

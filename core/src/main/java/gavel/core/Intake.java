@@ -33,12 +33,12 @@ final class Intake {
     private final Refusals refusals;
     private int searches;
 
-    Intake(Self self, ControlLog log, Results results, Map<Digest, AuctionRun> runs) {
+    Intake(Self self, ControlLog log, Results results, Map<Digest, AuctionRun> runs, Refusals refusals) {
         this.self = self;
         this.log = log;
         this.results = results;
         this.runs = runs;
-        this.refusals = new Refusals(self, log, runs);
+        this.refusals = refusals;
     }
 
     void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {

@@ -131,11 +131,16 @@ final class Refusals {
     private void whenCurrent(boolean withBooks, Consumer<Boolean> then) {
         log.whenCurrent(freshness -> {
             if (freshness == Freshness.CURRENT && withBooks) {
-                whenCounted(unsettled().iterator(), then);
+                whenCounted(then);
             } else {
                 then.accept(freshness == Freshness.CURRENT);
             }
         });
+    }
+
+    /** Tells {@code then} whether every entry that has a receipt by now, in any unsettled auction, has been counted. */
+    void whenCounted(Consumer<Boolean> then) {
+        whenCounted(unsettled().iterator(), then);
     }
 
     private static void whenCounted(Iterator<AuctionRun> left, Consumer<Boolean> then) {

@@ -57,6 +57,7 @@ public final class Validator {
     private final Recovery recovery;
     private final BatchServer batchServer;
     private final AuctionRun.Shared shared;
+    private final Refusals refusals;
     private final Intake intake;
     private final Map<Digest, AuctionRun> runs = new LinkedHashMap<>();
 
@@ -77,7 +78,8 @@ public final class Validator {
         this.batchServer = new BatchServer(self);
         this.shared =
                 new AuctionRun.Shared(self, share, results, log::submit, this::committedCents, this::takenOutside);
-        this.intake = new Intake(self, log, results, runs);
+        this.refusals = new Refusals(self, log, runs);
+        this.intake = new Intake(self, log, results, runs, refusals);
     }
 
     /** Marks a new data folder, so that a first start differs from a lost disk. */
@@ -200,6 +202,11 @@ public final class Validator {
             cents += run.isSettled() ? 0 : run.lanes().deposits().heldCents(account);
         }
         return cents;
+    }
+
+    /** Tells {@code then} true once {@link #heldCents} has every entry with a receipt by now, or false if it cannot know. */
+    public void whenDepositsAreCounted(Consumer<Boolean> then) {
+        refusals.whenCounted(then);
     }
 
     /**

@@ -40,7 +40,7 @@ final class Books {
         @Override
         protected Exit run(Client client) {
             var successor = client.reader().successor();
-            List<Balance> balances = Futures.await(client.reader().balances(key(), Optional.empty())).stream()
+            List<Balance> balances = Futures.await(client.reader().countedBalances(key())).stream()
                     .sorted(Comparator.comparing(Balance::account))
                     .toList();
             Futures.await(successor)

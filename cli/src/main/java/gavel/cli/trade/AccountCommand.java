@@ -99,7 +99,7 @@ public final class AccountCommand {
         @Override
         protected Exit run(Client client, Trader trader) {
             var successor = client.reader().successor();
-            Balance balance = trader.account().balance();
+            Balance balance = trader.countedAccount().balance();
             Funds funds = new Funds(balance, balance.free(), Futures.await(successor));
             print(funds, out -> {
                 funds.handedOverTo()

@@ -52,7 +52,8 @@ public final class BidCommand {
         if (bid.pending().isPresent()) {
             return (bid.rank().isPresent() ? "acknowledged" : "unconfirmed")
                     + (bid.pending().get() == OwnBid.Change.WITHDRAWAL ? ", withdrawal" : ", replacement")
-                    + " pending";
+                    + " pending"
+                    + bid.describeObjection();
         }
         return bid.describe()
                 + bid.changeRefusal()

@@ -6,6 +6,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Balance;
 import gavel.wire.Digest;
 import java.util.HashSet;
 import java.util.Set;
@@ -15,14 +16,28 @@ import java.util.concurrent.CompletableFuture;
  * What the cluster lets one account do in an open auction.
  *
  * @param endedAuctions those with bids in the folder that hold no deposits any more
+ * @param heldByOthersWord what validators say is held, if that is more than the folder can account for, or else 0
  */
-record Access(SigningKey key, Terms terms, Money funds, AccountInfo account, Set<Digest> endedAuctions) {
+record Access(
+        SigningKey key,
+        Terms terms,
+        Money funds,
+        AccountInfo account,
+        Set<Digest> endedAuctions,
+        Money heldByOthersWord) {
     /** Throws, with the reason, if the account cannot bid. */
     static Access ask(Trader trader, AuctionStage stage, CompletableFuture<Terms> terms) {
         AuctionInfo auction = stage.lastHeard();
         // Read first, so that an auction which is listed and bid in meanwhile is not taken for an ended one.
         Set<Digest> ended = new HashSet<>(trader.folder().auctions());
         AccountInfo account = trader.account();
+        long ownCents = ownCents(trader, account);
+        if (account.balance().held().cents() > ownCents) {
+            // They may have yet to count a withdrawal.
+            account = trader.countedAccount();
+            ownCents = Math.max(ownCents, ownCents(trader, account));
+        }
+        Balance balance = account.balance();
         account.admissions().forEach(unsettled -> ended.remove(unsettled.auction()));
         AccountInfo.Admission admission = account.admission(auction.id()).orElseThrow(() -> {
             // Nobody is admitted to an auction that has ended.
@@ -30,23 +45,46 @@ record Access(SigningKey key, Terms terms, Money funds, AccountInfo account, Set
             return new ClusterException(
                     true,
                     trader.name() + " is not admitted to " + auction.name()
-                            + (account.balance().suspended() ? ": it is suspended" : ""));
+                            + (balance.suspended() ? ": it is suspended" : ""));
         });
         SigningKey key = trader.folder().keys().stream()
                 .filter(own -> own.verifyingKey().equals(admission.key()))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(auction.name() + " takes the key " + admission.key()
                         + ", which is not in the account's folder"));
-        return new Access(key, Futures.await(terms), admission.funds(), account, ended);
+        Money held = balance.held().cents() > ownCents ? balance.held() : Money.ZERO;
+        return new Access(key, Futures.await(terms), admission.funds(), account, ended, held);
     }
 
-    /** Hold the folder's lock until what spends this is stored, or two commands at once could each spend it. */
+    private static long ownCents(Trader trader, AccountInfo account) {
+        return account.balance().held().cents() == 0
+                ? 0
+                : account.admissions().stream()
+                        .map(AccountInfo.Admission::auction)
+                        .filter(trader.folder().auctions()::contains)
+                        .mapToLong(trader::heldCents)
+                        .sum();
+    }
+
+    /**
+     * A charge here also comes out of the funds for the deposits in other auctions, which are less if a payout waits before
+     * them. Hold the folder's lock until what spends this is stored, or two commands at once could each spend it.
+     */
     long freeCents(Trader trader, BidStore locked) {
         // Validators count deposits in the background, so in a rush the folder is ahead of them.
-        long ownCents = trader.auctionsUnderLock(locked).stream()
-                .filter(auction -> !endedAuctions.contains(auction))
-                .mapToLong(trader::heldCents)
-                .sum();
-        return funds.cents() - Math.max(ownCents, account.balance().held().cents());
+        long ownCents = 0;
+        long leastFundsCents = funds.cents();
+        for (Digest auction : trader.auctionsUnderLock(locked)) {
+            long cents = endedAuctions.contains(auction) ? 0 : trader.heldCents(auction);
+            if (cents > 0) {
+                ownCents += cents;
+                // One that was listed since this was asked has unknown funds. The lack has it asked again.
+                Money theirs = account.admission(auction)
+                        .map(AccountInfo.Admission::funds)
+                        .orElse(Money.ZERO);
+                leastFundsCents = Math.min(leastFundsCents, theirs.cents());
+            }
+        }
+        return leastFundsCents - Math.max(ownCents, heldByOthersWord.cents());
     }
 }

@@ -75,8 +75,13 @@ public final class BidStore {
     @Tag(1)
     public record Received(Digest slot, int certificate, MerkleTree.Path path) implements Note {}
 
+    /** It never counts. Only a release before 3.0.0 stored a reason here that is not final. */
     @Tag(2)
     public record Refused(Digest slot, Reason reason) implements Note {}
+
+    /** It was turned away for a reason that can pass. A validator may have kept a copy, so it is still in doubt. */
+    @Tag(12)
+    public record TurnedAway(Digest slot, Reason reason) implements Note {}
 
     /** The proof is kept only where it is the receipt. */
     @Tag(3)
@@ -125,6 +130,7 @@ public final class BidStore {
     private final Set<Digest> found = new HashSet<>();
     private final Map<Digest, Receipt> receipts = new HashMap<>();
     private final Map<Digest, Note> verdicts = new HashMap<>();
+    private final Map<Digest, Reason> objections = new HashMap<>();
     private final Map<Digest, Given> unchecked = new HashMap<>();
     private final Map<Digest, Held> held = new LinkedHashMap<>();
     private final Turns turns = new Turns(this::transact);
@@ -195,6 +201,7 @@ public final class BidStore {
         found.clear();
         receipts.clear();
         verdicts.clear();
+        objections.clear();
         unchecked.clear();
         held.clear();
         complete = false;
@@ -253,6 +260,11 @@ public final class BidStore {
     /** Its latest refusal or, once the result is known, its row or exclusion. */
     Optional<Note> verdict(Sealed entry) {
         return Optional.ofNullable(verdicts.get(entry.slot()));
+    }
+
+    /** Why validators last turned it away, while it is in doubt. */
+    Optional<Reason> objection(Sealed entry) {
+        return Optional.ofNullable(objections.get(entry.slot())).filter(_ -> isDoubtful(entry));
     }
 
     Optional<Reason> refusal(Sealed entry) {
@@ -371,7 +383,13 @@ public final class BidStore {
         switch (fate) {
             case Fate.Acknowledged(Receipt receipt) ->
                 add(new Received(slot, position(receipt.next()), receipt.path()));
-            case Fate.Refused(Reason reason) -> add(new Refused(slot, reason));
+            case Fate.Refused(Reason reason) -> {
+                if (reason.isFinal()) {
+                    add(new Refused(slot, reason));
+                } else if (objections.get(slot) != reason) {
+                    add(new TurnedAway(slot, reason));
+                }
+            }
             case Fate.Revealed(RevealedRow row, ProvedRow proof) ->
                 add(new Revealed(slot, row, Optional.of(proof).filter(_ -> !receipts.containsKey(slot))));
             case Fate.Excluded _ -> add(new Excluded(slot));
@@ -440,6 +458,7 @@ public final class BidStore {
                     verdicts.putIfAbsent(slot, note);
                 }
             }
+            case TurnedAway(Digest slot, Reason reason) -> objections.put(slot, reason);
             case Found entry -> {
                 if (sealed.putIfAbsent(entry.slot(), entry.asSealed()) == null) {
                     found.add(entry.slot());

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param status its row's, once it is {@code REVEALED}
  * @param pending the trader's latest change to it, while that has neither a receipt nor a refusal
  * @param changeRefusal why the trader's latest change to it was refused, while it still stands
+ * @param objection why validators have so far not taken it or its pending change. The reason can pass, so that may yet count
  */
 public record OwnBid(
         Digest slot,
@@ -28,7 +29,8 @@ public record OwnBid(
         Optional<Reason> refusal,
         Optional<Status> status,
         Optional<Change> pending,
-        Optional<Reason> changeRefusal) {
+        Optional<Reason> changeRefusal,
+        Optional<Reason> objection) {
     public enum Change {
         REPLACEMENT,
         WITHDRAWAL
@@ -51,7 +53,15 @@ public record OwnBid(
     /** For people: acknowledged, won, refused: the auction has closed. */
     public String describe() {
         return describe(state, status)
-                + refusal.map(reason -> ": " + reason.explanation()).orElse("");
+                + refusal.map(reason -> ": " + reason.explanation()).orElse("")
+                + describeObjection();
+    }
+
+    /** To follow the state. It is empty if there is none. */
+    public String describeObjection() {
+        return objection
+                .map(reason -> ", not taken so far: " + reason.explanation())
+                .orElse("");
     }
 
     static String describe(State state, Optional<Status> status) {
@@ -75,7 +85,8 @@ public record OwnBid(
                 refusal.filter(_ -> other == State.REFUSED),
                 status,
                 pending.filter(_ -> other == State.UNCONFIRMED),
-                changeRefusal.filter(_ -> other != State.WITHDRAWN && other != State.REPLACED));
+                changeRefusal.filter(_ -> other != State.WITHDRAWN && other != State.REPLACED),
+                objection.filter(_ -> other == State.UNCONFIRMED));
     }
 
     static OwnBid of(BidStore store, BidStore.Sealed bid, boolean cancelled) {
@@ -105,6 +116,7 @@ public record OwnBid(
                 family.meant()
                         .filter(change -> stands && family.isOverridden(bid) && store.isUnconfirmed(change))
                         .map(change -> change.isWithdrawal() ? Change.WITHDRAWAL : Change.REPLACEMENT),
-                stands ? store.refusal(family.last()) : Optional.empty());
+                stands ? store.refusal(family.last()) : Optional.empty(),
+                state == State.UNCONFIRMED ? store.objection(family.last()) : Optional.empty());
     }
 }

@@ -12,7 +12,9 @@ import gavel.wire.MalformedException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -40,10 +42,19 @@ public final class Trader {
 
     /** Asks with the newest key that the cluster knows: the exchange may not have changed to the latest yet. The client's connections then prove the account with that key. */
     public AccountInfo account() {
+        return account(client.reader()::account);
+    }
+
+    /** The same once the validators have counted every bid and change that has a receipt by now. */
+    public AccountInfo countedAccount() {
+        return account(client.reader()::countedAccount);
+    }
+
+    private AccountInfo account(BiFunction<String, SigningKey, CompletableFuture<AccountInfo>> read) {
         List<SigningKey> keys = folder.keys();
         for (SigningKey key : keys) {
             try {
-                AccountInfo account = Futures.await(client.reader().account(name(), key));
+                AccountInfo account = Futures.await(read.apply(name(), key));
                 client.identify(name(), key);
                 return account;
             } catch (ClusterException e) {

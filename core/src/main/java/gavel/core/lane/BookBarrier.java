@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * merely left out of that quorum.
  */
 final class BookBarrier {
-    /** Also the least time between two questions. */
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+    /** A question costs the shard as many packets as a tick, so steady judgements share one in each such time. */
+    private static final long PERIOD_NS = Duration.ofMillis(100).toNanos();
 
     private static final int LOOKS_PER_REPEAT = 15;
 
@@ -47,6 +49,7 @@ final class BookBarrier {
     private final Predicate<Held> isInBook;
     private List<Consumer<Boolean>> gathering = new ArrayList<>();
     private @Nullable Group asked;
+    private long askedNs;
     private boolean looking;
 
     /** @param isInBook asked only of certified batches above the firm ones that have been checked */
@@ -104,6 +107,7 @@ final class BookBarrier {
         Group group = new Group(self.host().random().nextLong(), gathering);
         gathering = new ArrayList<>();
         asked = group;
+        askedNs = self.host().monotonicNs();
         group.tips.put(self.validator(), tips());
         self.broadcast(new LaneMessage.AskTips(replica.auction(), group.question));
     }
@@ -123,10 +127,11 @@ final class BookBarrier {
                 self.broadcast(new LaneMessage.AskTips(replica.auction(), group.question));
             }
         }
-        if (asked == null && !gathering.isEmpty()) {
+        boolean rested = self.host().monotonicNs() - askedNs >= PERIOD_NS;
+        if (asked == null && rested && !gathering.isEmpty()) {
             askNext();
         }
-        looking = asked != null;
+        looking = asked != null || !rested;
         return looking;
     }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The balances that only the exchange and their owners may read. */
 final class AccountRoutes {
@@ -38,25 +39,48 @@ final class AccountRoutes {
                     .orElseThrow(() -> isExchange(key)
                             ? new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled")
                             : new Problem(Problem.Kind.FORBIDDEN, "no account " + name + " has this key"));
-            request.reply(
-                    new AccountInfo(balance(number), admissions(backend.ledger().account(number))));
+            replyWithHeld(
+                    request,
+                    () -> new AccountInfo(
+                            balance(number), admissions(backend.ledger().account(number))));
         });
     }
 
     /** A page is a run of account numbers, of which this shard gives its own. */
     void accounts(Request request) {
         int from = request.position("from");
-        asExchange(request, "list the accounts", () -> {
-            int count = backend.ledger().accountCount();
-            int end = Math.min(count, from + Limits.ACCOUNTS_PER_PAGE);
-            List<Balance> balances = new ArrayList<>();
-            for (int number = from; number < end; number++) {
-                if (isHere(backend.ledger().account(number).name())) {
-                    balances.add(balance(number));
-                }
-            }
-            request.reply(new Replies.Balances(balances, Optional.of(end).filter(next -> next < count)));
-        });
+        asExchange(
+                request,
+                "list the accounts",
+                () -> replyWithHeld(request, () -> {
+                    int count = backend.ledger().accountCount();
+                    int end = Math.min(count, from + Limits.ACCOUNTS_PER_PAGE);
+                    List<Balance> balances = new ArrayList<>();
+                    for (int number = from; number < end; number++) {
+                        if (isHere(backend.ledger().account(number).name())) {
+                            balances.add(balance(number));
+                        }
+                    }
+                    return new Replies.Balances(balances, Optional.of(end).filter(next -> next < count));
+                }));
+    }
+
+    /** Deposits are counted behind the bids, and all over again after a start. A reader may ask to wait for that. */
+    private void replyWithHeld(Request request, Supplier<Object> reply) {
+        if (request.number("counted", 1).orElse(0) == 0) {
+            request.reply(reply.get());
+            return;
+        }
+        backend.validator()
+                .whenDepositsAreCounted(counted -> request.guard(() -> {
+                    if (!counted && backend.validator().self().liveness().hasQuorum()) {
+                        throw new Problem(Problem.Kind.NOT_READY, "it has yet to count the latest deposits");
+                    }
+                    if (!counted) {
+                        request.incoming().markWithoutQuorum();
+                    }
+                    request.reply(reply.get());
+                }));
     }
 
     /** Runs {@code step} on the core's thread, if the request has the exchange's pass. */

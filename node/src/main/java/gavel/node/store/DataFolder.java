@@ -27,10 +27,13 @@ public record DataFolder(Path path) {
     private static final byte[] OWNER_KEY = "owner".getBytes(StandardCharsets.US_ASCII);
 
     /** Its version is that of the whole store. It is JSON, so that any release can read enough to refuse it. */
-    private static final FileFormat<Owner> OWNER = new FileFormat<>("store", 2, Owner.class, false);
+    private static final FileFormat<Owner> OWNER = new FileFormat<>("store", 3, Owner.class, false);
 
-    /** It used RocksDB's own log, which opening empties. The new version keeps out releases that would ignore ours. */
-    private static final FileFormat<Owner> FIRST_OWNER = new FileFormat<>("store", 1, Owner.class, false);
+    /**
+     * Opening raises an earlier version, which keeps its release out: one of version 1 would ignore our write-ahead log, and
+     * one of version 2 could not read the blocks and snapshots that follow.
+     */
+    private static final int FIRST_VERSION = 1;
 
     public record Owner(Digest cluster, int validator, int shard) {
         public static Owner of(Cluster cluster, Peer peer) {
@@ -109,8 +112,9 @@ public record DataFolder(Path path) {
     }
 
     private static void requireOwner(Path folder, byte[] json, Owner owner) {
-        boolean first = Json.decode(JsonNode.class, json).path("version").asInt() == FIRST_OWNER.version();
-        Owner found = (first ? FIRST_OWNER : OWNER).decode(json, folder.toString());
+        int version = Json.decode(JsonNode.class, json).path("version").asInt();
+        Owner found = new FileFormat<>("store", Math.clamp(version, FIRST_VERSION, OWNER.version()), Owner.class, false)
+                .decode(json, folder.toString());
         if (!found.equals(owner)) {
             throw new IllegalArgumentException(
                     "%s holds the data of %s, and this is %s".formatted(folder, found, owner));

@@ -362,6 +362,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/counted"
       responses:
         "200":
           description: Those among the next 2,000 enrolled. If there is a `next`, pass it as `from`.
@@ -381,6 +382,7 @@ paths:
           description: The account's name.
           schema: {type: string}
         - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/counted"
       responses:
         "200":
           description: From the account's shard.
@@ -553,6 +555,7 @@ components:
     page: {name: page, in: query, description: A page of the lot's rows., schema: {type: integer, minimum: 0, default: 0}}
     from: {name: from, in: query, description: Where the list starts., schema: {type: integer, minimum: 0, default: 0}}
     after: {name: after, in: query, description: An ended auction whose end the answer must include., schema: {$ref: "#/components/schemas/Digest"}}
+    counted: {name: counted, in: query, description: "With 1, the answer waits until `held` has every entry that has a receipt.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
     waitMs: {name: waitMs, in: query, description: How long to wait for it., schema: {type: integer, minimum: 0, maximum: 10000, default: 0}}
   responses:
     NotYet:

@@ -161,18 +161,35 @@ class StoreTest {
     }
 
     @Test
+    void aStoreOfTheVersionBeforeIsRaisedSoThatItsReleaseRefusesIt() throws Exception {
+        fill();
+        byte[] key = "owner".getBytes(US_ASCII);
+        String owner;
+        try (Database database = data.open(cluster, SELF)) {
+            owner = new String(database.get(key).orElseThrow(), US_ASCII);
+            byte[] earlier = owner.replaceFirst("(\"version\" ?:) 3", "$1 2").getBytes(US_ASCII);
+            assertThat(earlier).asString(US_ASCII).isNotEqualTo(owner);
+            database.write(List.of(new Database.Put(key, earlier)), true);
+            database.flush();
+        }
+        try (Database database = data.open(cluster, SELF)) {
+            assertThat(database.get(key).orElseThrow()).asString(US_ASCII).isEqualTo(owner);
+        }
+    }
+
+    @Test
     void aStoreOfALaterVersionIsRefused() throws Exception {
         fill();
         try (Database database = data.open(cluster, SELF)) {
             byte[] key = "owner".getBytes(US_ASCII);
             String owner = new String(database.get(key).orElseThrow(), US_ASCII);
-            assertThat(owner).containsPattern("\"version\" ?: 2");
-            byte[] later = owner.replaceFirst("(\"version\" ?:) 2", "$1 3").getBytes(US_ASCII);
+            assertThat(owner).containsPattern("\"version\" ?: 3");
+            byte[] later = owner.replaceFirst("(\"version\" ?:) 3", "$1 4").getBytes(US_ASCII);
             database.write(List.of(new Database.Put(key, later)), true);
             database.flush();
         }
         byte[] log = Files.readAllBytes(file(WriteLog.FILE));
-        assertThatThrownBy(this::open).hasMessageContaining("has format version 3");
+        assertThatThrownBy(this::open).hasMessageContaining("has format version 4");
         assertThat(file(WriteLog.FILE)).hasBinaryContent(log);
     }
 

@@ -161,6 +161,16 @@ class RefusalsTest implements Machine.Operator {
     }
 
     @Test
+    void aValidatorSaysThatItHasCountedTheDepositsOnlyOnceItHas() {
+        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        assertThat(send(1, day, bid(day, anna, 7))).isEqualTo("receipt");
+        assertThat(this.<Boolean>ask(LAST, Validator::whenDepositsAreCounted)).isFalse();
+        agenda.after(SECOND, obstacle::remove);
+        assertThat(this.<Boolean>ask(LAST, Validator::whenDepositsAreCounted)).isTrue();
+        assertThat(machines.getLast().validator().orElseThrow().heldCents(0)).isEqualTo(7);
+    }
+
+    @Test
     void onlyAnEntryThatTheCutLacksIsCalledLate() {
         Sealer soon = list("soon", 3);
         withhold(Message.class);
