@@ -8,7 +8,7 @@ final class AccountNames {
     private final int[] starts;
 
     AccountNames(Standings standings) {
-        Object[] byKey = new Object[standings.register().keys().size()];
+        Object[] byKey = new Object[standings.register().keyCount()];
         this.starts = new int[byKey.length + 1];
         for (int key = 0; key < byKey.length; key++) {
             String name = standings.name(key);

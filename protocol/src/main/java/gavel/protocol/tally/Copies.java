@@ -38,6 +38,14 @@ final class Copies {
             return (int) (laneAndPlace >>> Integer.SIZE);
         }
 
+        int batch() {
+            return (int) (batchAndIndex >>> Integer.SIZE);
+        }
+
+        int index() {
+            return (int) batchAndIndex;
+        }
+
         /** Its position in its lane. */
         int place() {
             return (int) laneAndPlace;
@@ -126,8 +134,7 @@ final class Copies {
 
     Rank rank(int slot, int shard) {
         Copy copy = get(slot);
-        return new Rank(copy.stampNs, shard, lanes.get(copy.lane()), (int) (copy.batchAndIndex >>> Integer.SIZE), (int)
-                copy.batchAndIndex);
+        return new Rank(copy.stampNs, shard, lanes.get(copy.lane()), copy.batch(), copy.index());
     }
 
     boolean ranksBefore(int slot, int other) {

@@ -10,10 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.stream.IntStream;
 
 /**
@@ -34,15 +31,21 @@ public final class Register {
     private static final long MOST_CENTS = Long.MAX_VALUE / 4;
 
     /** A lot takes its numbers in blocks, so that its rows lie together in memory. */
-    private static final int BLOCK = 32;
+    private static final int LARGEST_BLOCK = 32;
 
+    /** Each lot may leave most of a block unused, so the blocks of many lots are smaller. */
+    private static final int MOST_UNUSED = 1 << 16;
+
+    private final long salt;
+    private final int block;
     private final SlotTable slots;
     private final SlotTable keyNumbers;
     private final Copies copies;
-    private final List<VerifyingKey> keys = new ArrayList<>();
-    private final SequencedMap<Integer, Change> changes = new LinkedHashMap<>();
 
-    /** The keys of {@link #changes}, which every row has to ask about. */
+    /** By lane and batch number. What a change says is read from these bytes, which the lanes hold anyway. */
+    private final List<List<Entries>> entriesByLane = new ArrayList<>();
+
+    /** The slots in {@link #changes}, which every row has to ask about. */
     private final BitSet naming = new BitSet();
 
     private final BitSet withdrawals = new BitSet();
@@ -51,9 +54,13 @@ public final class Register {
     private final int[][] blocksByLot;
     private int[] lotsByBlock = {};
     private int blocks;
+    private int[] changes = {};
+    private int changeCount;
 
     /** @param salt secret from bidders. It changes no outcome. */
     public Register(int lots, long salt) {
+        this.salt = salt;
+        this.block = Math.clamp(MOST_UNUSED / Math.max(1, lots), 1, LARGEST_BLOCK);
         this.rows = new int[lots];
         this.blocksByLot = new int[lots][0];
         this.slots = new SlotTable(PREVIOUS_AND_KEY + 1, salt);
@@ -83,7 +90,7 @@ public final class Register {
 
     /** Every slot's number is below this. */
     int numbers() {
-        return blocks * BLOCK;
+        return blocks * block;
     }
 
     /** How many slots the lot has. */
@@ -98,7 +105,7 @@ public final class Register {
     /** Writes the lot's slots in the order of their filing. */
     void slotsOfLot(int lot, int[] into, int from) {
         for (int row = 0; row < rows[lot]; row++) {
-            into[from + row] = blocksByLot[lot][row / BLOCK] * BLOCK + row % BLOCK;
+            into[from + row] = blocksByLot[lot][row / block] * block + row % block;
         }
     }
 
@@ -119,9 +126,18 @@ public final class Register {
         return keyNumbers.get(key, TOTAL_DEPOSITS);
     }
 
-    /** By number. */
-    List<VerifyingKey> keys() {
-        return keys;
+    /** Every key's number is below this. */
+    int keyCount() {
+        return keyNumbers.size();
+    }
+
+    VerifyingKey keyWithNumber(int key) {
+        Digest words = keyNumbers.slot(key);
+        return new VerifyingKey(words.w0(), words.w1(), words.w2(), words.w3());
+    }
+
+    long salt() {
+        return salt;
     }
 
     /** The slot's number, or {@link SlotTable#ABSENT}. */
@@ -134,7 +150,7 @@ public final class Register {
     }
 
     int lot(int number) {
-        return lotsByBlock[number / BLOCK];
+        return lotsByBlock[number / block];
     }
 
     int key(int number) {
@@ -151,12 +167,21 @@ public final class Register {
     }
 
     Change change(int number) {
-        return Objects.requireNonNull(changes.get(number));
+        Copies.Copy copy = copies.get(number);
+        return entriesByLane
+                .get(copy.lane())
+                .get(copy.batch())
+                .change(copy.index())
+                .orElseThrow();
     }
 
     /** The slots that are changes, in the order of their filing. */
     IntStream changes() {
-        return changes.sequencedKeySet().stream().mapToInt(Integer::intValue);
+        return Arrays.stream(changes, 0, changeCount);
+    }
+
+    int changeCount() {
+        return changeCount;
     }
 
     boolean isWithdrawal(int number) {
@@ -166,11 +191,12 @@ public final class Register {
     private void file(CheckedBatch checked) {
         Entries entries = checked.batch().entries();
         int lane = copies.number(checked.batch().header().lane());
+        keep(lane, checked.batch().header().number(), entries);
         for (int index = 0; index < entries.count(); index++) {
             int lot = entries.lot(index);
-            int unused = rows[lot] % BLOCK == 0
+            int unused = rows[lot] % block == 0
                     ? numbers()
-                    : blocksByLot[lot][rows[lot] / BLOCK] * BLOCK + rows[lot] % BLOCK;
+                    : blocksByLot[lot][rows[lot] / block] * block + rows[lot] % block;
             int number = slots.add(checked.slot(index), unused);
             Copies.Copy copy = new Copies.Copy(checked.batch(), lane, index);
             if (number == unused) {
@@ -183,9 +209,20 @@ public final class Register {
         }
     }
 
+    private void keep(int lane, int batch, Entries entries) {
+        while (entriesByLane.size() <= lane) {
+            entriesByLane.add(new ArrayList<>());
+        }
+        List<Entries> ofLane = entriesByLane.get(lane);
+        while (ofLane.size() <= batch) {
+            ofLane.add(Entries.NONE);
+        }
+        ofLane.set(batch, entries);
+    }
+
     private void addToLot(int lot) {
-        if (rows[lot] % BLOCK == 0) {
-            blocksByLot[lot] = with(blocksByLot[lot], rows[lot] / BLOCK, blocks);
+        if (rows[lot] % block == 0) {
+            blocksByLot[lot] = with(blocksByLot[lot], rows[lot] / block, blocks);
             lotsByBlock = with(lotsByBlock, blocks++, lot);
         }
         rows[lot]++;
@@ -198,21 +235,17 @@ public final class Register {
         slots.set(number, PREVIOUS_AND_KEY, keyNumbers.get(key, LATEST) << Integer.SIZE | key);
         keyNumbers.set(key, LATEST, number + 1L);
         keyNumbers.set(key, TOTAL_DEPOSITS, Math.min(MOST_CENTS, totalDepositsCents(key) + depositCents));
-        entries.change(index).ifPresent(change -> {
-            changes.put(number, change);
+        if (entries.replaces(index).isPresent()) {
+            changes = with(changes, changeCount++, number);
             naming.set(number);
-        });
+        }
         if (entries.isWithdrawal(index)) {
             withdrawals.set(number);
         }
     }
 
     private int number(VerifyingKey key) {
-        int number = keyNumbers.add(new Digest(key.w0(), key.w1(), key.w2(), key.w3()));
-        if (number == keys.size()) {
-            keys.add(key);
-        }
-        return number;
+        return keyNumbers.add(new Digest(key.w0(), key.w1(), key.w2(), key.w3()));
     }
 
     private static int[] with(int[] values, int at, int value) {

@@ -4,11 +4,9 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.ledger.Bidders;
-import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * One shard's cut with every rule applied that needs no amount. A slot goes by its number in the {@link Register}.
@@ -30,14 +28,6 @@ public final class Standings {
     private static final int NOBODY = -1;
     private static final Standing[] STANDINGS = Standing.values();
 
-    /** A bidder chooses the slot, and so the hash code. Among equal ones a map can still search by this order. */
-    private record Claim(int key, Digest slot) implements Comparable<Claim> {
-        @Override
-        public int compareTo(Claim other) {
-            return key != other.key ? Integer.compare(key, other.key) : slot.compareTo(other.slot);
-        }
-    }
-
     private final Register register;
     private final Bidders bidders;
     private final int shard;
@@ -55,7 +45,9 @@ public final class Standings {
         this.register = cut;
         this.bidders = bidders;
         this.shard = shard;
-        this.accountsByKey = cut.keys().stream().mapToInt(this::account).toArray();
+        this.accountsByKey = IntStream.range(0, cut.keyCount())
+                .map(key -> account(cut.keyWithNumber(key)))
+                .toArray();
         this.standings = new byte[cut.numbers()];
         Arrays.fill(standings, (byte) Standing.FUNDED.ordinal());
         cut.copies().unverified().forEach(slot -> set(slot, Standing.BAD_SIGNATURE));
@@ -106,9 +98,7 @@ public final class Standings {
 
         private final BitSet judgedKeys = new BitSet();
 
-        /** For each bid that has been changed, the change that stands so far. */
-        private final Map<Claim, Integer> latest = new HashMap<>();
-
+        private final LatestChanges latest = new LatestChanges(register);
         private final BitSet changes = new BitSet();
         private final BitSet withdrawn = new BitSet();
 
@@ -155,23 +145,24 @@ public final class Standings {
 
         private Standing judgeChange(int slot) {
             changes.set(slot);
-            Claim claim = claim(slot);
-            Integer rival = latest.get(claim);
-            if (rival != null && revision(rival) >= revision(slot)) {
+            int key = register.key(slot);
+            int rival = latest.beside(slot);
+            if (rival != SlotTable.ABSENT && revision(rival) >= revision(slot)) {
                 return withdrawn.get(slot) ? Standing.WITHDRAWN : Standing.VOID;
             }
-            int old = rival != null ? rival : register.find(claim.slot());
-            boolean ownBid = isBidOf(claim.key(), old);
+            int original = register.find(register.change(slot).original());
+            int old = rival != SlotTable.ABSENT ? rival : original;
+            boolean ownBid = isBidOf(key, old);
             long freedCents = ownBid && standing(old) == Standing.FUNDED ? register.depositCents(old) : 0;
             Standing standing;
             if (register.isWithdrawal(slot)) {
-                standing = isBidOf(claim.key(), register.find(claim.slot())) ? Standing.APPLIED : Standing.VOID;
+                standing = isBidOf(key, original) ? Standing.APPLIED : Standing.VOID;
             } else {
                 standing = judgeBid(slot, freedCents);
             }
             if (standing != Standing.UNFUNDED) {
-                latest.put(claim, slot);
-                leftCents[claim.key()] += freedCents;
+                latest.put(slot);
+                leftCents[key] += freedCents;
                 if (ownBid) {
                     withdrawn.set(old);
                     set(old, Standing.WITHDRAWN);
@@ -183,8 +174,8 @@ public final class Standings {
         /** No deposit moves here. It makes an overridden change read the same, whenever it arrived. */
         void overrideEarlierRevisions() {
             changes.stream().forEach(slot -> {
-                int last = latest.getOrDefault(claim(slot), slot);
-                if (revision(slot) < revision(last)) {
+                int last = latest.beside(slot);
+                if (last != SlotTable.ABSENT && revision(slot) < revision(last)) {
                     set(slot, register.isWithdrawal(slot) ? Standing.VOID : Standing.WITHDRAWN);
                     if (register.isWithdrawal(last) && !register.isWithdrawal(slot)) {
                         set(last, Standing.APPLIED);
@@ -192,10 +183,6 @@ public final class Standings {
                 }
             });
         }
-    }
-
-    private Claim claim(int change) {
-        return new Claim(register.key(change), register.change(change).original());
     }
 
     private int revision(int slot) {

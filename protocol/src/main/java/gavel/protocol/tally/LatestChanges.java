@@ -1,0 +1,41 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.bid.SlotTable;
+import gavel.wire.Digest;
+
+/**
+ * For each bid that a key has changed, the change that stands so far. A whole shard may be changes, so it keeps only their
+ * numbers, and reads the rest from the {@link Register}.
+ */
+final class LatestChanges {
+    private final Register register;
+
+    /** Open addressing, and at most half full. A cell is a change's number plus one, or 0 if it is free. */
+    private final int[] cells;
+
+    LatestChanges(Register register) {
+        this.register = register;
+        this.cells = new int[2 * register.changeCount() + 1];
+    }
+
+    /** Of the changes by this one's key that name the same slot. It is {@link SlotTable#ABSENT} if none stands. */
+    int beside(int change) {
+        return cells[probe(change)] - 1;
+    }
+
+    void put(int change) {
+        cells[probe(change)] = change + 1;
+    }
+
+    private int probe(int change) {
+        int key = register.key(change);
+        Digest original = register.change(change).original();
+        int at = Math.floorMod(SlotTable.hash(original, register.salt() + key), cells.length);
+        while (cells[at] != 0
+                && !(register.key(cells[at] - 1) == key
+                        && register.change(cells[at] - 1).original().equals(original))) {
+            at = (at + 1) % cells.length;
+        }
+        return at;
+    }
+}
