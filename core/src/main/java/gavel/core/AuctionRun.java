@@ -165,9 +165,10 @@ final class AuctionRun {
         tallying.onMessage(from, message);
     }
 
-    Memory.OfAuction memoryFor(int validator) {
+    Memory.OfAuction memoryFor(int validator, int firstOwner) {
+        int lastOwner = lanes.inheritance().lastOwnerInOneMessage(firstOwner);
         return new Memory.OfAuction(
-                auction.id(), closing.sealOf(validator), lanes.inheritance().memory());
+                auction.id(), closing.sealOf(validator), lanes.inheritance().memory(firstOwner, lastOwner), lastOwner);
     }
 
     /** Takes the peers' memories of this auction as its own. */

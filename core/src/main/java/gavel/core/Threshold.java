@@ -28,7 +28,9 @@ public enum Threshold {
     /** How long it waits for that quorum. */
     TICK_PATIENCE_MS(30),
     /** Chunks whose witnesses' signatures are verified in one job. */
-    BELIEVER_JOB(128);
+    BELIEVER_JOB(128),
+    /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */
+    CERTIFICATES_IN_A_MESSAGE(256);
 
     private final int standard;
 

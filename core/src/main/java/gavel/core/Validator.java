@@ -289,10 +289,12 @@ public final class Validator {
         refill.follow();
     }
 
-    private Memory memoryFor(int validator, Optional<Digest> auction) {
+    private Memory memoryFor(int validator, Optional<RecoveryMessage.Part> part) {
         return new Memory(
-                auction.isEmpty() ? log.memory() : LogMemory.EMPTY,
-                auction.map(runs::get).filter(run -> !run.isSettled()).map(run -> run.memoryFor(validator)));
+                part.isEmpty() ? log.memory() : LogMemory.EMPTY,
+                part.flatMap(it -> run(it.auction())
+                        .filter(run -> !run.isSettled())
+                        .map(run -> run.memoryFor(validator, it.firstOwner()))));
     }
 
     private void adopt(Map<Integer, Memory> memories, Runnable then) {
@@ -316,14 +318,25 @@ public final class Validator {
             recovery.askAbout(Optional.empty(), memories -> adopt(memories, this::activate));
             return;
         }
-        AuctionRun run = left.next();
-        recovery.askAbout(Optional.of(run.auction().id()), memories -> {
+        inherit(left.next(), 1, () -> inherit(left));
+    }
+
+    /** Goes on from the first owner that some answer has left out, so that each owner's lanes have all their answers. */
+    private void inherit(AuctionRun run, int firstOwner, Runnable then) {
+        recovery.askAbout(Optional.of(new RecoveryMessage.Part(run.auction().id(), firstOwner)), memories -> {
             Map<Integer, Memory.OfAuction> ofAuction = new TreeMap<>();
             memories.forEach((peer, memory) -> memory.auction().ifPresent(part -> ofAuction.put(peer, part)));
             if (runs.containsValue(run)) {
                 run.inherit(ofAuction);
             }
-            inherit(left);
+            int told = ofAuction.values().stream()
+                    .mapToInt(part -> Math.max(firstOwner, part.lastOwner()))
+                    .reduce(self.cluster().size(), Math::min);
+            if (told < self.cluster().size()) {
+                inherit(run, told + 1, then);
+            } else {
+                then.run();
+            }
         });
     }
 

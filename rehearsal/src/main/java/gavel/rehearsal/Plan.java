@@ -134,7 +134,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
                 JvmSizing.flags(peers.size(), entries() / cluster().roster().shards()));
         flags.addAll(settings.jvmFlags());
         Supervisor supervisor = new Supervisor(folder, peers, flags);
-        supervisor.spoilBlinds(workload());
+        supervisor.beginEarlyLies(workload());
         return supervisor;
     }
 

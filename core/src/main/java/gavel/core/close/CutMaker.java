@@ -78,14 +78,14 @@ final class CutMaker {
         if (before == null
                 || !before.report().claims().equals(report.claims())
                 || !before.report().vote().boots().equals(report.vote().boots())) {
-            reports.put(sender, new Reported(report, tips.backing(report.claims())));
+            reports.put(sender, new Reported(report, tips.backingOfReport(report.claims())));
             unattested.values().forEach(waiting -> waiting.covers.remove(sender));
             advance();
         }
     }
 
     void onProposal(int sender, Cut cut) {
-        unattested.put(sender, new Unattested(cut, tips.backing(cut)));
+        unattested.put(sender, new Unattested(cut, tips.backingOfCut(cut)));
         advance();
     }
 
@@ -152,15 +152,15 @@ final class CutMaker {
      * another quorum than this process.
      */
     private boolean makeCut() {
-        List<Report> usable = reports.values().stream()
+        List<Reported> backed = reports.values().stream()
                 .filter(reported -> reported.backing().isWhole())
-                .map(Reported::report)
                 .toList();
+        List<Report> usable = backed.stream().map(Reported::report).toList();
         List<Cut> claims = usable.stream().map(Report::claims).toList();
         if (!isQuorum(usable) || (!proposals.isEmpty() && claims.stream().allMatch(latestCut()::covers))) {
             return false;
         }
-        Cut cut = tips.cutCovering(claims);
+        Cut cut = tips.cutCovering(backed.stream().map(Reported::backing).toList());
         Digest statement = CutProof.statement(auction, cut);
         proposals.putLast(statement, new Proposal(cut, new Ballot(self.cluster(), self.shard(), statement)));
         if (proposals.size() > self.cluster().size()) {

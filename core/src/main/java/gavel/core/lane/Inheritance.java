@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
@@ -11,11 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** What a process takes over from its peers after a start, as if it were its own, and whether it holds all that yet. */
 public final class Inheritance {
     /** All that one process may have voted for or acked in one auction's lanes. */
     public record Memory(CertificateBundle certificates, List<Claim> claims, List<Promise> promises, long ackedNs) {}
+
+    /** So many take no more bytes than it may. */
+    private static final int PROMISES_PER_CERTIFICATE = 32;
 
     private final Self self;
     private final Replica replica;
@@ -30,15 +35,37 @@ public final class Inheritance {
         this.repair = repair;
     }
 
-    /** What this process hands to a peer that has started. */
-    public Memory memory() {
+    /** What this process hands to a peer that has started, of the lanes of these owners. */
+    public Memory memory(int firstOwner, int lastOwner) {
+        List<Lane> lanes = IntStream.rangeClosed(firstOwner, lastOwner)
+                .boxed()
+                .flatMap(owner -> replica.lanesOf(owner).stream())
+                .toList();
         return new Memory(
-                replica.bundle(Lane::certificatesReliedOn),
-                replica.claims(),
-                replica.lanes().stream()
-                        .flatMap(lane -> lane.promises().stream())
-                        .toList(),
+                replica.bundle(lanes.stream()
+                        .flatMap(lane -> lane.certificatesReliedOn().stream())
+                        .toList()),
+                lanes.stream().flatMap(lane -> lane.claims().stream()).toList(),
+                lanes.stream().flatMap(lane -> lane.promises().stream()).toList(),
                 replica.ackedNs());
+    }
+
+    /**
+     * The last owner that one message can tell of, if it begins with this one. {@link Limits} keep one owner's lanes to
+     * a few megabytes, but liars can swell several together past a message.
+     */
+    public int lastOwnerInOneMessage(int firstOwner) {
+        int left = PROMISES_PER_CERTIFICATE * self.host().threshold(Threshold.CERTIFICATES_IN_A_MESSAGE);
+        for (int owner = firstOwner; owner <= self.cluster().size(); owner++) {
+            for (Lane lane : replica.lanesOf(owner)) {
+                left -= PROMISES_PER_CERTIFICATE * lane.certificatesReliedOn().size()
+                        + lane.promises().size();
+            }
+            if (left < 0) {
+                return Math.max(firstOwner, owner - 1);
+            }
+        }
+        return self.cluster().size();
     }
 
     /** Takes and stores the peers' memories, and comes to owe the batches that they name. */

@@ -102,6 +102,18 @@ final class Lane {
                 .toList();
     }
 
+    boolean holds(BatchCertificate certificate) {
+        return certificates
+                .of(certificate.number())
+                .filter(held -> held.number() == certificate.number() && held.stampNs() == certificate.stampNs())
+                .isPresent();
+    }
+
+    /** Whether a certificate that it {@link #holds} is among {@link #certificatesReliedOn}. */
+    boolean reliesOn(BatchCertificate certificate) {
+        return certificate.number() == height() || isClaimed(certificate);
+    }
+
     /** Whether a certificate as high and as early is held, or was shown to the voters of a certified header. */
     boolean backs(Stamped stamp) {
         return certificates.reaches(stamp) || recorded.reaches(stamp);
@@ -126,12 +138,13 @@ final class Lane {
      * Forgets the claims that are recorded, and the certificates that nothing rests on any more.
      *
      * @param depth how far below the tip a certificate is kept for its record
+     * @param spare how far below it one is kept in any case
      */
-    void prune(int depth) {
+    void prune(int depth, int spare) {
         claims.removeIf(recorded::reaches);
         int height = height();
-        int spent = Math.max(recorded.height(), height - depth);
-        certificates.removeIf(old -> old.number() <= spent && old.number() < height && !isClaimed(old));
+        int spent = Math.min(height - spare, Math.max(recorded.height(), height - depth));
+        certificates.removeIf(old -> old.number() <= spent && !reliesOn(old));
     }
 
     /** Ends the lane where the logged cut does. */

@@ -10,6 +10,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.ledger.Auction;
@@ -172,7 +173,8 @@ public final class Lanes {
                 voter.ackAgain(sender, ask.batches());
                 wake();
             }
-            case LaneMessage.AskCertificates ask -> charge(sender, repair.sendCertificates(sender, ask.batches()));
+            case LaneMessage.AskCertificates ask ->
+                charge(sender, repair.server().sendFrom(sender, ask.batches()));
             case LaneMessage.Have have -> {
                 charge(sender, repair.onHave(sender, have));
                 if (open.getAsBoolean()) {
@@ -212,6 +214,10 @@ public final class Lanes {
         if (!replica.isCut() && ++rounds % ROUNDS_PER_SWEEP == 0) {
             stalled.sweep();
         }
+        if (ended) {
+            // Only now, when the close has had its look at the certificates that came.
+            replica.prune();
+        }
         repair.round();
         checker.tick();
         allotment.countedUpTo(checker.checkedUpToNs());
@@ -224,7 +230,7 @@ public final class Lanes {
     public void end(Reason reason) {
         ended = true;
         self.host().doze(0, Duration.ZERO);
-        replica.keepCertificates();
+        replica.end();
         receipts.end(reason == Reason.CANCELLED);
         if (owner != null) {
             owner.admission().advance();
@@ -297,7 +303,7 @@ public final class Lanes {
             voter.voteAgain(lane);
             charge(
                     sender,
-                    repair.sendCertificates(sender, List.of(new LaneMessage.Height(lane.id(), lowest.number()))));
+                    repair.server().sendFrom(sender, List.of(new LaneMessage.Height(lane.id(), lowest.number()))));
             if (lane.height() < lowest.number() - 1) {
                 repair.askCertificates(sender, List.of(new LaneMessage.Height(lane.id(), lane.height() + 1)));
             }
@@ -306,12 +312,14 @@ public final class Lanes {
     }
 
     private void onCertified(int sender, LaneMessage.Certified message) {
-        if (!replica.absorb(message.bundle())) {
+        if (CertificateServer.isTooLarge(self.cluster(), message.bundle()) || !replica.absorb(message.bundle())) {
             allowances.exhaust(sender);
             return;
         }
-        if (message.claimed() && owner != null) {
-            message.bundle().certificates(self.cluster()).forEach(owner.proposer()::recordForPeer);
+        if (message.claimed() && owner != null && !ended) {
+            for (BatchCertificate certificate : message.bundle().certificates(self.cluster())) {
+                owner.proposer().recordForPeer(sender, certificate);
+            }
         }
         onCertified.run();
         wake();

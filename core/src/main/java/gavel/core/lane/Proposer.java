@@ -14,10 +14,13 @@ import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ final class Proposer {
     private final Deque<Unrecorded> unrecorded = new ArrayDeque<>();
     private final Stamps<Stamp> recorded = new Stamps<>();
     private final Stamps<Stamp> due = new Stamps<>();
+    private final Map<Integer, List<Stamp>> pendingByPeer = new TreeMap<>();
     private final Deque<Long> uncertifiedSinceNs = new ArrayDeque<>();
 
     /** From a proposal by this clock to its stamp, so it takes in how far this clock is off. */
@@ -88,9 +92,20 @@ final class Proposer {
                         > 3 * Math.clamp(toCertificateNs.value(), SHORTEST_ROUND_NS, 8 * SHORTEST_ROUND_NS);
     }
 
-    /** A peer has acked on this certificate, and needs a record as early before it can let it go. */
-    void recordForPeer(BatchCertificate certificate) {
-        if (certificate.batch().lane().equals(id) && top != null && certificate.number() <= top.number()) {
+    /**
+     * A peer has acked on this certificate, and needs a record as early before it can let it go. Until that is certified
+     * it is a claim here, so each peer may have only its part of those. One that is passed over keeps its own claim, and
+     * asks again.
+     */
+    void recordForPeer(int peer, BatchCertificate certificate) {
+        List<Stamp> pending = pendingByPeer.computeIfAbsent(peer, _ -> new ArrayList<>());
+        pending.removeIf(stamp -> replica.lane(id).recorded().reaches(stamp));
+        if (pending.size()
+                        < Math.ceilDiv(
+                                Limits.CLAIMS_PER_OWNER / 2, self.cluster().size())
+                && certificate.batch().lane().equals(id)
+                && top != null
+                && certificate.number() <= top.number()) {
             // Nobody acks an empty batch. Recording one would take another, and so on for as long as a liar asked.
             int number = certificate.number();
             while (replica.lane(id)
@@ -99,7 +114,10 @@ final class Proposer {
                     .isPresent()) {
                 number--;
             }
-            record(new Stamp(number, certificate.stampNs()));
+            Stamp stamp = new Stamp(number, certificate.stampNs());
+            if (record(stamp)) {
+                pending.add(stamp);
+            }
         }
     }
 
@@ -156,13 +174,18 @@ final class Proposer {
         }
     }
 
-    /** The claim keeps the certificate here until the record is certified, for any voter that lacks one as early. */
-    private void record(Stamp stamp) {
-        if (!replica.lane(id).recorded().reaches(stamp) && recorded.add(stamp)) {
+    /**
+     * Says whether the record is news. The claim keeps the certificate here until the record is certified, for any voter
+     * that lacks one as early.
+     */
+    private boolean record(Stamp stamp) {
+        boolean isNews = !replica.lane(id).recorded().reaches(stamp) && recorded.add(stamp);
+        if (isNews) {
             due.add(stamp);
             replica.claim(new Claim(id, stamp.number(), stamp.stampNs()));
         }
         recorded.removeIf(replica.lane(id).recorded()::reaches);
+        return isNews;
     }
 
     private void forgetCertified() {

@@ -8,7 +8,6 @@ import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StoredBatch;
 import gavel.wire.Digest;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -41,6 +39,7 @@ final class Repair {
     private final TickInbox inbox;
     private final Runnable onChange;
     private final Fetcher<BatchId> fetcher;
+    private final CertificateServer server;
     private final Set<LaneId> storing = new HashSet<>();
 
     /** As of the last round. What is missing only for a moment is on its way, and is not asked for. */
@@ -60,6 +59,7 @@ final class Repair {
         this.replica = replica;
         this.inbox = inbox;
         this.onChange = onChange;
+        this.server = new CertificateServer(self, replica);
         this.fetcher = new Fetcher<>(
                 self,
                 FETCH_WAIT,
@@ -120,19 +120,11 @@ final class Repair {
         self.send(peer, new LaneMessage.AskCertificates(replica.auction(), batches));
     }
 
-    /** Sends all certificates from each of these batches up, and says how many signatures that was. */
-    int sendCertificates(int peer, List<LaneMessage.Height> batches) {
-        Map<LaneId, Integer> lowest = new TreeMap<>();
-        batches.forEach(batch -> lowest.merge(batch.lane(), batch.number(), Math::min));
-        List<BatchCertificate> certificates = new ArrayList<>();
-        lowest.forEach((id, number) -> replica.find(id).stream()
-                .flatMap(lane -> lane.certificates().all().stream())
-                .filter(certificate -> certificate.number() >= number)
-                .forEach(certificates::add));
-        return send(peer, certificates, false);
+    CertificateServer server() {
+        return server;
     }
 
-    /** The same for whatever lies above the peer's tips. */
+    /** Sends certificates from above the peer's tips, and says how many signatures that was. */
     int onHave(int sender, LaneMessage.Have have) {
         Map<LaneId, Integer> heights = new HashMap<>();
         have.heights().forEach(height -> heights.put(height.lane(), height.number()));
@@ -141,7 +133,7 @@ final class Repair {
                 .filter(lane -> heights.getOrDefault(lane.id(), 0) < heightsBefore.getOrDefault(lane.id(), 0))
                 .map(lane -> new LaneMessage.Height(lane.id(), heights.getOrDefault(lane.id(), 0) + 1))
                 .toList();
-        return sendCertificates(sender, lagging);
+        return server.sendFrom(sender, lagging);
     }
 
     void onBatches(int sender, LaneMessage.Batches reply) {
@@ -194,18 +186,9 @@ final class Repair {
                     .toList();
             if (self.liveness().alive(lane.id().owner())
                     && lane.id().boot() >= self.boots().of(lane.id().owner())) {
-                send(lane.id().owner(), behindClaims, true);
+                server.send(lane.id().owner(), behindClaims, true);
             }
         }
-    }
-
-    private int send(int peer, List<BatchCertificate> certificates, boolean claimed) {
-        if (certificates.isEmpty()) {
-            return 0;
-        }
-        CertificateBundle bundle = replica.bundle(certificates);
-        self.send(peer, new LaneMessage.Certified(replica.auction(), bundle, claimed));
-        return bundle.signatures();
     }
 
     /** The leading batches that match their headers, from the one asked for down. */

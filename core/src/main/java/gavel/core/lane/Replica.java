@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This process's copy of all the lanes of one auction, in memory and on disk. */
 final class Replica {
+    /** A peer's cut may end this far below a tip here, and asking for its certificates would take a round. */
+    private static final int SPARE_FOR_THE_CLOSE = 4;
+
     private final Self self;
     private final Digest auction;
     private final IntUnaryOperator takenElsewhere;
@@ -42,7 +45,8 @@ final class Replica {
     private long nextPage;
     private long ackedNs;
     private boolean changed;
-    private boolean keepsCertificates;
+    private boolean closing;
+    private boolean ended;
 
     Replica(Self self, Digest auction, IntUnaryOperator takenElsewhere) {
         this.self = self;
@@ -192,25 +196,33 @@ final class Replica {
         hold(stored, batch, tree);
     }
 
-    /** From now on no certificate is forgotten, since peers may ask for those behind a report or a cut. */
-    void keepCertificates() {
-        keepsCertificates = true;
+    /** Bidding has ended here, so no claim is added. From now on {@link #prune} must be called apart from saving. */
+    void end() {
+        ended = true;
+        closing = true;
+    }
+
+    /** A quorum has reported. */
+    void beginClosing() {
+        closing = true;
     }
 
     /** Whether bidding has ended here, or at a quorum. */
     boolean isClosing() {
-        return keepsCertificates || isCut();
+        return closing || isCut();
     }
 
     /** Writes what has changed. Whatever a message relies on must be saved, and then synced, before it leaves. */
     void save() {
-        if (!keepsCertificates) {
+        if (!ended) {
             prune();
         }
         if (changed) {
             CertificateBundle bundle = LaneStore.Page.isWhole(nextPage)
-                    ? bundle(lane -> lane.certificates().all())
-                    : bundle(unsaved);
+                    ? bundle(lane -> ended
+                            ? lane.certificatesReliedOn()
+                            : lane.certificates().all())
+                    : bundle(unsaved.stream().filter(this::isWorthSaving).toList());
             disk.put(new LaneStore.Page(nextPage++, bundle, claims(), ackedNs));
             unsaved.clear();
             changed = false;
@@ -241,13 +253,23 @@ final class Replica {
         return weight <= roomLeft(owner) && sumOver(owner, Lane::looseWeight) <= Limits.UNCERTIFIED_PER_OWNER;
     }
 
-    /** Only an owner's latest lane goes on, so only there is a certificate of use for a record that is still to come. */
-    private void prune() {
+    /**
+     * Forgets old certificates. Only an owner's latest lane goes on, so only there is one of use for a record that is
+     * still to come.
+     */
+    void prune() {
         int laterOwner = 0;
         for (Lane lane : lanes.reversed()) {
-            lane.prune(lane.id().owner() == laterOwner ? 0 : Lane.WINDOW);
+            boolean goesOn = lane.id().owner() != laterOwner;
+            lane.prune(goesOn ? Lane.WINDOW : 0, goesOn && closing ? SPARE_FOR_THE_CLOSE : 0);
             laterOwner = lane.id().owner();
         }
+    }
+
+    /** A liar can show thousands of old ones at once. */
+    private boolean isWorthSaving(BatchCertificate certificate) {
+        Lane lane = lane(certificate.batch().lane());
+        return lane.holds(certificate) && (!ended || lane.reliesOn(certificate));
     }
 
     private void take(CertificateBundle verified) {

@@ -11,22 +11,29 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** What the close needs of the lanes: how far each is certified here, and which stamps this process can stand behind. */
 public final class Tips {
     /** Which points of a peer's report or cut this process has yet to find a certificate for. */
     public final class Backing {
+        private final Cut points;
         private final Deque<Claim> unseen;
 
-        private Backing(Cut points) {
+        /** None for a peer's cut, which this process never has to show. */
+        private final Optional<Evidence> evidence;
+
+        private Backing(Cut points, Optional<Evidence> evidence) {
+            this.points = points;
             this.unseen = new ArrayDeque<>(points.claims());
+            this.evidence = evidence;
         }
 
-        /** Only after {@link #prepareForCut}, from when a point that is backed stays so. */
         public boolean isWhole() {
-            while (!unseen.isEmpty() && replica.backs(unseen.getFirst())) {
+            while (!unseen.isEmpty() && find(unseen.getFirst())) {
                 unseen.removeFirst();
             }
             return unseen.isEmpty();
@@ -34,7 +41,7 @@ public final class Tips {
 
         /** Asks the peer for the certificates that are lacking, from the lowest in each lane. */
         public void ask(int peer) {
-            unseen.removeIf(replica::backs);
+            unseen.removeIf(this::find);
             Set<LaneId> lanes = new HashSet<>();
             List<LaneMessage.Height> lacking = unseen.stream()
                     .filter(claim -> lanes.add(claim.lane()))
@@ -44,6 +51,15 @@ public final class Tips {
             if (!lacking.isEmpty()) {
                 repair.askCertificates(peer, lacking);
             }
+        }
+
+        private boolean find(Claim point) {
+            if (!replica.backs(point)) {
+                return false;
+            }
+            evidence.ifPresent(kept ->
+                    replica.lane(point.lane()).certificates().of(point.number()).ifPresent(kept::add));
+            return true;
         }
     }
 
@@ -65,19 +81,30 @@ public final class Tips {
      */
     public Cut report() {
         inbox.drain();
+        replica.prune();
         replica.save();
+        repair.server().reported(evidence(Lane::certificatesReliedOn));
         return Cut.of(tips(tip -> tip.v1().isPresent() ? tip.stampNs() : closeNs - 1), replica.claims());
     }
 
-    /** The cut that ends on this process's tips, and covers these reports, which are wholly backed. */
-    public Cut cutCovering(Collection<Cut> reports) {
+    /** This process's next cut. It ends on its tips, and covers these reports, which are wholly backed. */
+    public Cut cutCovering(Collection<Backing> reports) {
+        Evidence evidence = evidence(lane -> lane.tip().stream().toList());
+        reports.forEach(report -> evidence.addAll(report.evidence.orElseThrow()));
+        repair.server().proposed(evidence);
         return Cut.of(
                 tips(BatchCertificate::stampNs),
-                reports.stream().flatMap(report -> report.claims().stream()).toList());
+                reports.stream()
+                        .flatMap(report -> report.points.claims().stream())
+                        .toList());
     }
 
-    public Backing backing(Cut points) {
-        return new Backing(points);
+    public Backing backingOfReport(Cut points) {
+        return new Backing(points, Optional.of(new Evidence()));
+    }
+
+    public Backing backingOfCut(Cut points) {
+        return new Backing(points, Optional.empty());
     }
 
     /** Whether a cut that is backed ends on certified batches, and has every stamp before the close. */
@@ -86,10 +113,16 @@ public final class Tips {
                 && cut.tips().stream().allMatch(tip -> replica.lane(tip.lane()).isCertified(tip.batch()));
     }
 
-    /** Counts the votes that have come, and from now on keeps every certificate, since peers may ask for them. */
+    /** Counts the votes that have come. */
     public void prepareForCut() {
-        replica.keepCertificates();
+        replica.beginClosing();
         inbox.drain();
+    }
+
+    private Evidence evidence(Function<Lane, List<BatchCertificate>> ofLane) {
+        Evidence evidence = new Evidence();
+        replica.lanes().forEach(lane -> ofLane.apply(lane).forEach(evidence::add));
+        return evidence;
     }
 
     private List<Tip> tips(ToLongFunction<BatchCertificate> stampNs) {

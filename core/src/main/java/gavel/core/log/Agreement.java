@@ -109,7 +109,14 @@ final class Agreement {
             return;
         }
         proposal.lock().ifPresent(lock -> locks.onShown(sender, lock));
-        proposals.merge(sender, proposal, (held, fresh) -> supersedes(fresh, held) ? fresh : held);
+        // Any validator leads some later view, so liars could each leave a body here. One that is needed is fetched.
+        boolean isNear = proposal.view() >= round.view && proposal.view() - round.view <= 1;
+        Propose kept = new Propose(
+                proposal.view(),
+                proposal.header(),
+                Optional.empty(),
+                proposal.body().filter(_ -> isNear));
+        proposals.merge(sender, kept, (held, fresh) -> supersedes(fresh, held) ? fresh : held);
     }
 
     void onVoted(int sender, Voted voted) {
@@ -209,6 +216,7 @@ final class Agreement {
 
     private void enter(Round next) {
         round = next;
+        proposals.values().removeIf(proposal -> proposal.view() < next.view);
         resend.restart();
     }
 

@@ -2,6 +2,7 @@ package gavel.core.message;
 
 import gavel.core.recovery.Boot;
 import gavel.core.recovery.Memory;
+import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
 import java.util.List;
@@ -9,14 +10,23 @@ import java.util.Optional;
 
 /** How a process that has just started learns what it may have forgotten. */
 public sealed interface RecoveryMessage extends Message {
+    /** An auction's lanes, from this owner's on as far as one message goes. */
+    record Part(Digest auction, int firstOwner) {
+        public Part {
+            if (firstOwner < 1 || firstOwner > Roster.MAX_VALIDATORS) {
+                throw new IllegalArgumentException("no validator has the number " + firstOwner);
+            }
+        }
+    }
+
     /**
      * Without a boot it asks which boots the peer knows. With one it registers that boot, and asks for the peer's memory.
      *
      * @param nonce new for each question, so that no old reply can answer it
-     * @param auction the one whose memory is wanted, or none for the log's
+     * @param part the one whose memory is wanted, or none for the log's
      */
     @Tag(2)
-    record Ask(Digest nonce, Optional<Boot> boot, Optional<Digest> auction) implements RecoveryMessage {}
+    record Ask(Digest nonce, Optional<Boot> boot, Optional<Part> part) implements RecoveryMessage {}
 
     /**
      * A peer's answer to a process that is coming back.

@@ -12,6 +12,7 @@ public record Memory(LogMemory log, Optional<OfAuction> auction) {
      * What a peer holds of one unsettled auction.
      *
      * @param yourReport signed by the one that asks, if it has been seen to seal. Nobody takes over another's seal.
+     * @param lastOwner the lanes are those from the first owner that was asked for to this one
      */
-    public record OfAuction(Digest auction, Optional<Report> yourReport, Inheritance.Memory lanes) {}
+    public record OfAuction(Digest auction, Optional<Report> yourReport, Inheritance.Memory lanes, int lastOwner) {}
 }

@@ -6,6 +6,7 @@ import gavel.core.Store;
 import gavel.core.Table;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.message.RecoveryMessage.Ask;
+import gavel.core.message.RecoveryMessage.Part;
 import gavel.core.message.RecoveryMessage.Tell;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -26,8 +27,8 @@ import java.util.random.RandomGenerator;
  *   <li>It registers that boot with q-1 others, who from then on say so in every vote. A certificate that counts a vote
  *       from its earlier boots therefore has an honest voter who voted first and then answered, as long as
  *       the liars and the disks that have forgotten, this one included, are fewer than 2q-n.
- *   <li>It hands their memories on, to be taken as its own: the log's, and then one auction's at a time, since liars can
- *       swell several together past a message.
+ *   <li>It hands their memories on, to be taken as its own: the log's, and then one auction's at a time. Liars can
+ *       swell an auction's past a message, and it then comes in parts, each from q-1 others.
  * </ol>
  *
  * It answers the same questions from others all along.
@@ -43,7 +44,7 @@ public final class Recovery {
 
     private final Self self;
     private final BootTable boots;
-    private final BiFunction<Integer, Optional<Digest>, Memory> memoryFor;
+    private final BiFunction<Integer, Optional<Part>, Memory> memoryFor;
     private final Map<Integer, Tell> replies = new TreeMap<>();
     private final BitSet answering = new BitSet();
     private Consumer<Map<Integer, Memory>> onHeard;
@@ -57,9 +58,7 @@ public final class Recovery {
      * @param onHeard called once, with enough peers' memories of the log, by validator
      */
     public Recovery(
-            Self self,
-            BiFunction<Integer, Optional<Digest>, Memory> memoryFor,
-            Consumer<Map<Integer, Memory>> onHeard) {
+            Self self, BiFunction<Integer, Optional<Part>, Memory> memoryFor, Consumer<Map<Integer, Memory>> onHeard) {
         this.self = self;
         this.boots = new BootTable(self);
         this.memoryFor = memoryFor;
@@ -94,11 +93,11 @@ public final class Recovery {
         });
     }
 
-    /** Asks for enough peers' memories of an auction, or else of the log. Call it only once the last question has its answer. */
-    public void askAbout(Optional<Digest> auction, Consumer<Map<Integer, Memory>> onHeard) {
+    /** Asks for enough peers' memories of a part of an auction, or else of the log. Call it only once the last question has its answer. */
+    public void askAbout(Optional<Part> part, Consumer<Map<Integer, Memory>> onHeard) {
         this.onHeard = onHeard;
         heard = false;
-        question = new Ask(nonce(self.host().random()), question.boot(), auction);
+        question = new Ask(nonce(self.host().random()), question.boot(), part);
         ask();
     }
 
@@ -148,8 +147,8 @@ public final class Recovery {
         }
         answering.set(sender);
         boots.learn(ask.boot().stream().toList());
-        Tell tell = new Tell(
-                ask.nonce(), refilling, boots.all(), ask.boot().map(_ -> memoryFor.apply(sender, ask.auction())));
+        Tell tell =
+                new Tell(ask.nonce(), refilling, boots.all(), ask.boot().map(_ -> memoryFor.apply(sender, ask.part())));
         self.store().afterSync(() -> {
             answering.clear(sender);
             self.send(sender, tell);
@@ -206,7 +205,7 @@ public final class Recovery {
         Boot boot = Boot.of(self, self.boots().of(self.validator()) + 1);
         boots.learn(List.of(boot));
         replies.clear();
-        question = new Ask(nonce(self.host().random()), Optional.of(boot), question.auction());
+        question = new Ask(nonce(self.host().random()), Optional.of(boot), question.part());
         askable = false;
         self.store().afterSync(() -> {
             askable = true;

@@ -174,7 +174,7 @@ class AcksTest {
     @Test
     void aClaimEndsWithACertifiedRecordAsEarly() {
         bench.makeFirm(firstAimedAt(30, bid), 20);
-        assertThat(bench.lanes.inheritance().memory().claims()).isEmpty();
+        assertThat(bench.lanes.inheritance().memory(1, 4).claims()).isEmpty();
     }
 
     @Test

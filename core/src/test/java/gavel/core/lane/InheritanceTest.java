@@ -95,7 +95,7 @@ class InheritanceTest {
         Bench later = bench.restarted(Map.of(3, memory(CertificateBundle.EMPTY, List.of(), List.of(one.promise()))));
         Inheritance owed = later.lanes.inheritance();
         later.run(TICK_MS);
-        assertThat(owed.memory().promises()).hasSize(Limits.LANES_PER_OWNER).doesNotContain(one.promise());
+        assertThat(owed.memory(1, 4).promises()).hasSize(Limits.LANES_PER_OWNER).doesNotContain(one.promise());
         assertThat(later.propose(first(bid(2)))).doesNotContain("vote 2.1#1");
         assertThat(owed.holdsVotesInFlight()).isFalse();
         later.logCut(tip(one, 5));
@@ -112,16 +112,16 @@ class InheritanceTest {
         peer.propose(aimed, above);
         peer.certify(aimed, 20);
         peer.certify(first(new LaneId(3, 1), bid(1)), 5_000);
-        inheritance.inherit(Map.of(3, peer.lanes.inheritance().memory()));
+        inheritance.inherit(Map.of(3, peer.lanes.inheritance().memory(1, 4)));
         assertThat(inheritance.isRefilled()).isFalse();
         bench.run(0);
 
         Bench third = new Bench(new ManualHost(), 3);
         third.lanes
                 .inheritance()
-                .inherit(Map.of(3, bench.restarted().lanes.inheritance().memory()));
+                .inherit(Map.of(3, bench.restarted().lanes.inheritance().memory(1, 4)));
         assertThat(third.lanes.tips().report().tips()).contains(tip(aimed, 30));
-        assertThat(third.lanes.inheritance().memory().promises()).containsExactly(above.promise());
+        assertThat(third.lanes.inheritance().memory(1, 4).promises()).containsExactly(above.promise());
         third.propose(first(new LaneId(4, 1), bid(1)));
         assertThat(third.lastVote().timeNs()).isGreaterThan(ns(5_000));
     }
@@ -129,7 +129,7 @@ class InheritanceTest {
     @Test
     void aClaimWithoutItsCertificateIsNotTakenOver() {
         inheritance.inherit(Map.of(3, memory(certificate(one, 20), List.of(new Claim(LANE, 1, ns(10))), List.of())));
-        assertThat(inheritance.memory().claims()).isEmpty();
+        assertThat(inheritance.memory(1, 4).claims()).isEmpty();
     }
 
     private void inheritPromises(int peer, Batch... batches) {

@@ -153,7 +153,7 @@ class VotesTest {
         assertThat(bench.propose(Batch.sign(rival.header(), rival.entries(), ALL.identity(3))))
                 .isEmpty();
         assertThat(bench.propose(one)).containsExactly("vote 2.1#1");
-        assertThat(bench.lanes.inheritance().memory().promises()).containsExactly(one.promise());
+        assertThat(bench.lanes.inheritance().memory(1, 4).promises()).containsExactly(one.promise());
     }
 
     @Test

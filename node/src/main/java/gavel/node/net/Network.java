@@ -85,6 +85,11 @@ public final class Network<M> implements AutoCloseable {
                 continue;
             }
             frame = frame == null ? Wire.encode(type, message) : frame;
+            if (frame.length > Message.MAX_BYTES) {
+                // No peer would take it, and it is no reason to stop voting.
+                site.log(Network.class).error("A message of {} bytes for {} is too long to send.", frame.length, peer);
+                continue;
+            }
             Link link = link(peer, bulk);
             if (link.offer(frame)) {
                 unflushed.add(link);

@@ -1,6 +1,5 @@
 package gavel.node.net;
 
-import gavel.core.message.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,9 +30,6 @@ final class Outbox {
     }
 
     synchronized void offer(byte[] frame) {
-        if (frame.length > Message.MAX_BYTES) {
-            throw new IllegalArgumentException("a message of " + frame.length + " bytes is too long to send");
-        }
         if (bytes < maxBytes) {
             unwritten.add(frame);
             bytes += frame.length + OVERHEAD_BYTES;

@@ -81,6 +81,17 @@ class NetworkTest {
     }
 
     @Test
+    void aMessageThatIsTooLongIsLeftOutAndTheNextArrives() throws Exception {
+        start(roster.site(ONE), Runnable::run);
+        Network<Note> sender = start(roster.site(TWO), Runnable::run);
+        send(sender, ONE, note(1, Message.MAX_BYTES));
+        send(sender, ONE, note(2, 10));
+
+        await("one arrives", () -> !heard.isEmpty());
+        assertThat(heard).extracting(it -> it.note().number()).containsExactly(2);
+    }
+
+    @Test
     void losesNothingWhenBothEndsDialAtOnce() throws Exception {
         Network<Note> one = start(roster.site(ONE), Runnable::run);
         Network<Note> two = start(roster.site(TWO), Runnable::run);

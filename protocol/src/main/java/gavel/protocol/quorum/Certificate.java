@@ -2,6 +2,7 @@ package gavel.protocol.quorum;
 
 import gavel.crypto.sign.Signature;
 import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -20,6 +21,12 @@ public record Certificate(List<Cohort> cohorts) {
             if (signers.isEmpty()) {
                 throw new IllegalArgumentException("a cohort has no signer");
             }
+        }
+    }
+
+    public Certificate {
+        if (cohorts.stream().mapToLong(cohort -> cohort.signers().size()).sum() > Roster.MAX_VALIDATORS) {
+            throw new IllegalArgumentException("a certificate has at most " + Roster.MAX_VALIDATORS + " votes");
         }
     }
 

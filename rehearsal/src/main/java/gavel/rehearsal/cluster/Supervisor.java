@@ -59,12 +59,12 @@ public final class Supervisor implements AutoCloseable {
     }
 
     /**
-     * Begins the day's {@code bad_blind} lies before the processes start. A blind is published at the listing, so at
-     * any time of the day itself this lie would come too late to do anything.
+     * Begins the lies that act at the listing before the processes start. At any time of the day itself they would come
+     * too late to do anything.
      */
-    public void spoilBlinds(Workload workload) {
+    public void beginEarlyLies(Workload workload) {
         for (Fault fault : workload.faults()) {
-            if (fault.spoilsBlinds()) {
+            if (fault.beginsAtTheListing()) {
                 List<Integer> liars = fault.validators();
                 processes.stream()
                         .filter(process ->

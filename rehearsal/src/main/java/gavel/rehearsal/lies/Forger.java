@@ -38,8 +38,11 @@ record Forger(Cluster cluster, Peer peer, SigningKey identity, Host host) {
 
     /** A vote in boots that count together with anyone's, at a time that is either far too early or far too late. */
     Vote vote(Digest statement) {
+        return voteAt(statement, random().nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE);
+    }
+
+    Vote voteAt(Digest statement, long timeNs) {
         Boots boots = Boots.none(cluster.size()).with(peer.validator(), Integer.MAX_VALUE);
-        long timeNs = random().nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE;
         return Vote.cast(cluster, peer.shard(), statement, peer.validator(), timeNs, boots, identity);
     }
 

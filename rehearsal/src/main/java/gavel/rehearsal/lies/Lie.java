@@ -31,7 +31,9 @@ public enum Lie {
     /** Fills its room with bids of its own making, and leaves their share work for after the close. */
     FILL_LANE(forger -> new Filling(forger, Filling.Stuffing.JUNK)),
     /** The same, with copies of traders' bids. */
-    COPY_BIDS(forger -> new Filling(forger, Filling.Stuffing.COPIES));
+    COPY_BIDS(forger -> new Filling(forger, Filling.Stuffing.COPIES)),
+    /** Keeps early certificates of every batch, and floods its peers with them around the close. */
+    HOARD(Hoarding::new);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a constructor.
     private final Function<Forger, Deceit> deceit;

@@ -14,16 +14,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /** Makes certificates in one auction out of the votes that a liar hears and one of its own, which nobody else has. */
 final class VoteCounter {
     private final Forger forger;
+    private final BiFunction<Digest, BatchId, Votes> ownVote;
     private final Map<BatchId, Map<Integer, Votes>> votes = new HashMap<>();
     private final Set<BatchId> certified = new HashSet<>();
 
     VoteCounter(Forger forger) {
+        this(forger, (auction, batch) -> {
+            Votes.Batches own = new Votes.Batches(List.of(batch));
+            return new Votes(own, forger.vote(own.statement(auction)));
+        });
+    }
+
+    /** @param ownVote makes its vote for a batch of an auction */
+    VoteCounter(Forger forger, BiFunction<Digest, BatchId, Votes> ownVote) {
         this.forger = forger;
+        this.ownVote = ownVote;
     }
 
     /** The certificates that this tick completes in the lanes that are wanted. */
@@ -46,7 +57,6 @@ final class VoteCounter {
     }
 
     private Map<Integer, Votes> ownVote(Digest auction, BatchId batch) {
-        Votes.Batches own = new Votes.Batches(List.of(batch));
-        return new TreeMap<>(Map.of(forger.peer().validator(), new Votes(own, forger.vote(own.statement(auction)))));
+        return new TreeMap<>(Map.of(forger.peer().validator(), ownVote.apply(auction, batch)));
     }
 }

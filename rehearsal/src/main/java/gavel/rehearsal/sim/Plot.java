@@ -20,10 +20,13 @@ import java.util.stream.Stream;
  * @param schemes what all the liars do together
  */
 record Plot(SortedMap<Integer, List<Lie>> lies, SortedSet<Integer> twinned, List<Scheme> schemes) {
-    /** False word is a {@link Scheme} here, and {@link Bidding} gives the liars what they smuggle. A lane takes too long to fill. */
+    /**
+     * False word is a {@link Scheme} here, and {@link Bidding} gives the liars what they smuggle. A lane takes too long to fill.
+     * Hoarding is {@link #orHoarding drawn apart}.
+     */
     private static final List<Lie> LIES = Stream.of(Lie.values())
-            .filter(lie ->
-                    !EnumSet.of(Lie.FALSE_WORD, Lie.FILL_LANE, Lie.COPY_BIDS).contains(lie))
+            .filter(lie -> !EnumSet.of(Lie.FALSE_WORD, Lie.FILL_LANE, Lie.COPY_BIDS, Lie.HOARD)
+                    .contains(lie))
             .toList();
 
     /** The schemes for an opening would spoil each other, so a plan has one. */
@@ -61,6 +64,15 @@ record Plot(SortedMap<Integer, List<Lie>> lies, SortedSet<Integer> twinned, List
             plot.lies.put(liar, dice.some(LIES, dice.chance(0.2) ? 1 : 0));
         }
         return plot;
+    }
+
+    /** Now and then every liar also hoards, since it takes them all to move a stamp far. */
+    Plot orHoarding(Dice dice) {
+        if (dice.chance(0.2)) {
+            lies.replaceAll((_, told) ->
+                    Stream.concat(told.stream(), Stream.of(Lie.HOARD)).toList());
+        }
+        return this;
     }
 
     private static int most(Size size) {

@@ -69,7 +69,8 @@ public final class Simulation {
         Dice root = new Dice(seed);
         dice = root.fork();
         size = resize.apply(Size.of(seed, dice));
-        plot = Plot.draw(size, dice).orCabal(size, root.fork());
+        Dice plotters = root.fork();
+        plot = Plot.draw(size, dice).orCabal(size, plotters).orHoarding(plotters);
         scale = Scale.draw(root.fork());
         keys = Keys.of(size);
         agenda = new Agenda(detail, trace);

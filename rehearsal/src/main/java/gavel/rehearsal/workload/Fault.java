@@ -29,6 +29,9 @@ public record Fault(
         List<Integer> afterLeader,
         String value,
         List<Integer> shards) {
+    /** Blinds are published at the listing, and a hoarder must hear it to know of the close. */
+    private static final List<String> LIES_FROM_THE_LISTING = List.of("bad_blind", "hoard");
+
     public static final List<String> LIES = List.of(
             "bad_shares",
             "equivocate",
@@ -40,6 +43,7 @@ public record Fault(
             "bad_blind",
             "false_word",
             "fill_lane",
+            "hoard",
             "copy_bids");
 
     /** The connections between validators carry heartbeats more often than this, so none of them is forgotten. */
@@ -95,17 +99,17 @@ public record Fault(
         return action == Action.LIE && (value.equals("fill_lane") || value.equals("copy_bids"));
     }
 
-    public boolean spoilsBlinds() {
-        return action == Action.LIE && value.equals("bad_blind");
+    public boolean beginsAtTheListing() {
+        return action == Action.LIE && LIES_FROM_THE_LISTING.contains(value);
     }
 
     /**
-     * This fault with every validator named by number, given who leads the log. A lie is counted past those that spoil
-     * blinds in {@code schedule}, so that a day has as many liars whoever leads.
+     * This fault with every validator named by number, given who leads the log. A lie is counted past those that begin
+     * at the listing in {@code schedule}, so that a day has as many liars whoever leads.
      */
     public Fault resolve(int leader, int validatorCount, List<Fault> schedule) {
         List<Integer> passedOver = schedule.stream()
-                .filter(other -> action == Action.LIE && other.spoilsBlinds())
+                .filter(other -> action == Action.LIE && other.beginsAtTheListing())
                 .flatMap(other -> other.validators.stream())
                 .toList();
         List<Integer> fromLeader = IntStream.range(0, validatorCount)
@@ -185,8 +189,9 @@ public record Fault(
         if (action == Action.LIE && !LIES.contains(row.text("value"))) {
             throw row.wrong("value", "one of " + String.join(", ", LIES));
         }
-        if (action == Action.LIE && row.text("value").equals("bad_blind") && !afterLeader.isEmpty()) {
-            throw row.wrong("validators", "numbers, because bad_blind begins before the log has a leader");
+        if (action == Action.LIE && LIES_FROM_THE_LISTING.contains(row.text("value")) && !afterLeader.isEmpty()) {
+            throw row.wrong(
+                    "validators", "numbers, because " + row.text("value") + " begins before the log has a leader");
         }
         if (action == Action.FORGET && row.whole("value") < SHORTEST_IDLE_MS) {
             throw row.wrong("value", "an idle time of at least " + SHORTEST_IDLE_MS + " ms");

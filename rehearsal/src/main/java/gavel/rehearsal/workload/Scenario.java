@@ -139,10 +139,10 @@ public enum Scenario {
                 for (int i = 0; i < liars - badBlinds; i++) {
                     s.add(opensMs, LIE, i, 1, lies.get(i % lies.size()));
                 }
-                s.spoilBlinds(all, badBlinds);
+                s.beginEarlyLies(all, badBlinds);
             }
             case BAD_SHARES -> s.add(opensMs, LIE, 0, Math.min(few, liars), "bad_shares");
-            case BAD_BLINDS -> s.spoilBlinds(all, Math.min(few, liars));
+            case BAD_BLINDS -> s.beginEarlyLies(all, Math.min(few, liars));
             case FALSE_WORD -> s.add(opensMs, LIE, 0, liars, "false_word");
             case FULL_LANES -> s.add(opensMs, LIE, 0, liars, "fill_lane");
             case COPIED_BIDS -> s.add(opensMs, LIE, 0, liars, "copy_bids");
@@ -172,7 +172,7 @@ public enum Scenario {
         }
 
         /** This lie begins before there is a leader to count from, so it goes to the highest numbers. */
-        void spoilBlinds(int all, int count) {
+        void beginEarlyLies(int all, int count) {
             if (count > 0) {
                 List<Integer> last =
                         IntStream.rangeClosed(all - count + 1, all).boxed().toList();

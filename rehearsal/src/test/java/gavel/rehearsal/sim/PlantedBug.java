@@ -4,6 +4,7 @@ import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
 import static gavel.rehearsal.sim.check.Invariant.CERTIFIED_STAYS_STORED;
 import static gavel.rehearsal.sim.check.Invariant.LANES_GROW_ONLY_BY_BIDS;
 import static gavel.rehearsal.sim.check.Invariant.LATE_ACKS_FOLLOW_THE_CUT;
+import static gavel.rehearsal.sim.check.Invariant.MESSAGES_STAY_SMALL;
 import static gavel.rehearsal.sim.check.Invariant.NOTHING_THROWS;
 import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
@@ -66,7 +67,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lanes",
                             "self.store().afterSync(() -> onSynced(number, startNs));",
                             "self.host().after(Duration.ZERO, () -> send(number)); self.store().afterSync(() -> {});"),
-            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 4)
+            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 6, 4)
                     .in("core.lane.Lanes", "if (replica.isCut() && self.active()) {", """
                             if (!replica.isCut() && self.active() && voter.decide(self.host().wallNs())) {
                                 self.broadcast(new LaneMessage.Tick(
@@ -76,7 +77,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a vote after the seal, once the clock is set back",
                             "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")",
-                            27,
+                            29,
                             4)
                     .on("SET_BACK")
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
@@ -98,7 +99,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
-            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 54, 161)
+            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 118, 161)
                     .on("fork")
                     .in(
                             "core.lane.Lane",
@@ -164,7 +165,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lane",
                             "claims.removeIf(recorded::reaches);",
                             "claims.removeIf(claim -> claim.number() <= recorded.height());"),
-            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 33, 41)
+            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 168, 41)
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",
@@ -216,12 +217,19 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Inheritance",
                             "lane -> lane.promises().stream())",
                             "lane -> lane.promises().stream().filter(it -> it.batch().number() == lane.height() + 1))"),
-            bug("no catch-up of claims", RECEIPTS_ARE_REVEALED, 506, 567)
+            bug("no catch-up of claims", RECEIPTS_ARE_REVEALED, 16, 567)
                     .on("fork.*amnesia")
                     .in("core.lane.Inheritance", "memory.claims().forEach(this::inherit)", "{}"),
             bug("a vote clock taken on a peer's word", STAMPS_FOLLOW_HONEST_CLOCKS, 1101, 1983)
                     .on("false_claims.*amnesia")
                     .in("core.lane.Inheritance", "Math.min(memory.ackedNs(), latestAimNs)", "memory.ackedNs()"),
+            bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 885, 46)
+                    .on("fork.*amnesia")
+                    .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
+            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 23, 2)
+                    .in("core.lane.Inheritance", "if (left < 0) {", "if (false) {"),
+            bug("all certificates in one message", MESSAGES_STAY_SMALL, 23, 2)
+                    .in("core.lane.CertificateServer", "Gatherers.windowFixed(most())", "Gatherers.windowFixed(9999)"),
             bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 32, 46)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
@@ -232,7 +240,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "plot.lies().size() >= size.tolerated()",
                             "plot.lies().size() > size.tolerated()")
                     .in("rehearsal.sim.Nemesis", "amnesia = size.tolerated() >", "amnesia = size.tolerated() >="),
-            bug("a claim on batch 0", NOTHING_THROWS, 1983, 4094)
+            bug("a claim on batch 0", NOTHING_THROWS, 2909, 4094)
                     .on("false_claims.*amnesia")
                     .in("protocol.lane.Claim", "number < 1", "false"),
             bug("a certificate of version 1 taken on trust", REVEALED_WAS_CERTIFIED_IN_TIME, 8, 17)
@@ -241,7 +249,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a record of an empty batch", LANES_GROW_ONLY_BY_BIDS, 75, 102)
                     .on("false_claims")
                     .in("core.lane.Proposer", "it.header().count() == 0", "false"),
-            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 5, 16)
+            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16)
                     .on("liars \\{")
                     .in("core.lane.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
             bug("no lock in the log", ONE_LOG, 16, 44)
@@ -258,7 +266,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
-                            82,
+                            429,
                             253)
                     .on("SKEW")
                     .in("core.opening.Gate", "&& self.host().wallNs() >= auction.listing().closeNs()", ""),

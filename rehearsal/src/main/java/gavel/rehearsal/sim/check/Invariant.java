@@ -38,6 +38,8 @@ public enum Invariant {
     RESULTS_MATCH_THE_MODEL,
     /** Every honest validator's balances are the naive model's, at every height of the log. */
     MONEY_MATCHES_THE_MODEL,
+    /** No honest validator sends more certificates at once than its threshold, but for one owner's in a memory. */
+    MESSAGES_STAY_SMALL,
     /** No honest process throws. */
     NOTHING_THROWS,
     /** On a calm day with an honest quorum, a sound bid given once to one of them soon has its receipt from it. */

@@ -1,11 +1,16 @@
 package gavel.rehearsal.sim.check;
 
 import gavel.core.Peer;
+import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.Validator;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
+import gavel.core.message.RecoveryMessage;
+import gavel.core.recovery.Memory;
+import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.rehearsal.sim.cast.Keys;
@@ -72,6 +77,7 @@ public final class Witness implements Network.Tap {
         if (isHonest(from)) {
             // The sender may have committed a cut, or the close entry, in this very event.
             from.validator().ifPresent(validator -> log.inspect(from, validator));
+            from.validator().ifPresent(validator -> requireSmall(from, validator.self(), message));
             eavesdropper.sent(from, message, bytes);
             if (message instanceof OpeningMessage.Propose propose) {
                 openers.sent(from, propose);
@@ -117,6 +123,31 @@ public final class Witness implements Network.Tap {
     public void audit(Machine machine, Validator validator, AuctionWatch auction) {
         auction.read(machine, validator.results());
         auction.readFates(machine, validator.results());
+    }
+
+    /** A day is too short to fill a message, so this goes by the day's threshold. */
+    private static void requireSmall(Machine from, Self self, Message message) {
+        List<CertificateBundle.Quorum> certificates = switch (message) {
+            case LaneMessage.Certified certified -> certified.bundle().quorums();
+            case RecoveryMessage.Tell tell ->
+                tell.memory()
+                        .flatMap(Memory::auction)
+                        .map(auction -> auction.lanes().certificates().quorums())
+                        .filter(Witness::haveSeveralOwners)
+                        .orElse(List.of());
+            default -> List.of();
+        };
+        Invariant.MESSAGES_STAY_SMALL.require(
+                certificates.size() <= self.host().threshold(Threshold.CERTIFICATES_IN_A_MESSAGE),
+                () -> from + " sent " + certificates.size() + " certificates in one message");
+    }
+
+    private static boolean haveSeveralOwners(List<CertificateBundle.Quorum> certificates) {
+        return certificates.stream()
+                        .map(certificate -> certificate.batch().lane().owner())
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     private AuctionWatch auction(Digest id) {

@@ -1,0 +1,184 @@
+package gavel.core.lane;
+
+import static gavel.core.lane.Batches.ALL;
+import static gavel.core.lane.Batches.AUCTION;
+import static gavel.core.lane.Batches.CLOSE_MS;
+import static gavel.core.lane.Batches.CLUSTER;
+import static gavel.core.lane.Batches.LANE;
+import static gavel.core.lane.Batches.after;
+import static gavel.core.lane.Batches.bid;
+import static gavel.core.lane.Batches.certificate;
+import static gavel.core.lane.Batches.cut;
+import static gavel.core.lane.Batches.first;
+import static gavel.core.lane.Batches.firstAimedAt;
+import static gavel.core.lane.Batches.ns;
+import static gavel.core.lane.Batches.recording;
+import static gavel.core.lane.Batches.tip;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Threshold;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.close.Cut;
+import gavel.protocol.close.Report;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchCertificate;
+import gavel.protocol.lane.CertificateBundle;
+import gavel.protocol.lane.Claim;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A liar keeps genuine certificates of old batches, and shows them when they cost most. */
+class HoardedCertificatesTest {
+    private static final int IN_A_MESSAGE = Threshold.CERTIFICATES_IN_A_MESSAGE.standard();
+
+    private final Bench bench = new Bench();
+
+    @Test
+    void theyCannotSwellAnOwnersReportOrKeepAnotherPeerFromItsRecord() {
+        for (int bid = 0; bid < 2 * Limits.CLAIMS_PER_OWNER; bid++) {
+            bench.send(1, bid(0));
+            bench.runWithPeers(60);
+        }
+        List<Batch> own = bench.ownBatches().stream()
+                .filter(batch -> batch.header().count() > 0)
+                .toList();
+        assertThat(own).hasSizeGreaterThan(Limits.CLAIMS_PER_OWNER);
+        bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(own), true));
+        bench.lanes.onMessage(3, new LaneMessage.Certified(AUCTION, certificate(own.getLast(), 999), true));
+        bench.runUntil(CLOSE_MS + 200);
+
+        assertThat(bench.host
+                        .take(LaneMessage.Sealed.class)
+                        .getFirst()
+                        .report()
+                        .claims()
+                        .claims())
+                .hasSizeLessThan(Limits.CLAIMS_PER_OWNER / 2)
+                .contains(new Claim(new LaneId(1, 1), own.getLast().header().number(), ns(999)));
+    }
+
+    @Test
+    void noQuestionIsAnsweredWithAllOfThemAtOnce() {
+        bench.runUntil(CLOSE_MS + 10);
+        List<Batch> lane = lane(LANE, 3 * IN_A_MESSAGE);
+        lane.stream()
+                .gather(Gatherers.windowFixed(IN_A_MESSAGE))
+                .forEach(some ->
+                        bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(some), false)));
+
+        assertThat(askFrom(1))
+                .hasSize(IN_A_MESSAGE + 1)
+                .startsWith(new Stamp(1, ns(1)))
+                .endsWith(new Stamp(lane.size(), ns(lane.size())));
+    }
+
+    @Test
+    void moreThanAnHonestPeerSendsAtOnceAreNotRead() {
+        bench.hear(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane(LANE, IN_A_MESSAGE + 1)), false));
+        assertThat(askFrom(1)).isEmpty();
+    }
+
+    /** So does a validator that sealed hours early, while its peers go on bidding. */
+    @Test
+    void aSealedValidatorGoesOnForgettingThemInMemoryAndOnDisk() {
+        bench.runUntil(CLOSE_MS + 10);
+        bench.hear(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane(LANE, 4 * Lane.WINDOW)), false));
+        bench.run(200);
+
+        assertThat(askFrom(1)).hasSizeLessThanOrEqualTo(Lane.WINDOW);
+        assertThat(new LaneStore(bench.host, AUCTION).pages())
+                .flatMap(page -> page.certificates().quorums())
+                .hasSizeBetween(1, Lane.WINDOW);
+    }
+
+    @Test
+    void thoseBehindItsReportAreStillShown() {
+        Batch one = firstAimedAt(20, bid(1));
+        bench.propose(one);
+        assertThat(bench.certify(one, 5)).contains("ack 2.1#1 at 20");
+        bench.runUntil(CLOSE_MS + 200);
+        Batch top = recording(one, 5);
+        for (int more = 0; more < 10; more++, top = after(top, Entries.NONE)) {
+            bench.propose(top);
+            bench.certify(top, 100 + more);
+        }
+
+        assertThat(askFrom(1)).startsWith(new Stamp(1, ns(5)));
+    }
+
+    @Test
+    void soAreThoseBehindItsCut() {
+        List<Batch> lane = lane(LANE, 2 * Lane.WINDOW);
+        bench.runUntil(CLOSE_MS + 200);
+        bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane), false));
+        report(2, cut(tip(lane.get(2), 3)));
+        report(3, cut());
+        report(4, cut());
+        bench.run(500);
+        assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
+
+        assertThat(askFrom(1)).startsWith(new Stamp(3, ns(3)));
+    }
+
+    @Test
+    void aMemoryThatIsTooLargeForOneMessageIsToldAnOwnerAtATime() {
+        List<Claim> claims = new ArrayList<>();
+        List<Batch> batches = new ArrayList<>();
+        for (int owner = 1; owner <= CLUSTER.size(); owner++) {
+            for (int boot = 1; boot <= 2; boot++) {
+                batches.addAll(lane(new LaneId(owner, boot), Limits.CLAIMS_PER_OWNER));
+            }
+        }
+        batches.forEach(batch -> claims.add(
+                new Claim(batch.id().lane(), batch.id().number(), ns(batch.id().number()))));
+        Inheritance inheritance = bench.restarted(
+                        Map.of(2, new Inheritance.Memory(earlyCertificates(batches), claims, List.of(), 0)))
+                .lanes
+                .inheritance();
+
+        List<Claim> told = new ArrayList<>();
+        for (int first = 1; first <= CLUSTER.size(); first = inheritance.lastOwnerInOneMessage(first) + 1) {
+            Inheritance.Memory part = inheritance.memory(first, inheritance.lastOwnerInOneMessage(first));
+            assertThat(part.certificates().quorums()).hasSizeLessThanOrEqualTo(IN_A_MESSAGE);
+            told.addAll(part.claims());
+        }
+        assertThat(told).hasSizeGreaterThan(IN_A_MESSAGE).isEqualTo(claims);
+    }
+
+    private List<Stamp> askFrom(int number) {
+        bench.host.sent.clear();
+        bench.lanes.onMessage(
+                3, new LaneMessage.AskCertificates(AUCTION, List.of(new LaneMessage.Height(LANE, number))));
+        List<LaneMessage.Certified> messages = bench.host.take(LaneMessage.Certified.class);
+        assertThat(messages).allMatch(message -> message.bundle().quorums().size() <= IN_A_MESSAGE);
+        return messages.stream()
+                .flatMap(message -> message.bundle().certificates(CLUSTER).stream())
+                .map(certificate -> new Stamp(certificate.number(), certificate.stampNs()))
+                .toList();
+    }
+
+    private void report(int peer, Cut claims) {
+        bench.closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
+    }
+
+    private static List<Batch> lane(LaneId id, int batches) {
+        return Stream.iterate(first(id, Entries.NONE), below -> after(below, Entries.NONE))
+                .limit(batches)
+                .toList();
+    }
+
+    /** Each is stamped as many ms as its batch's number. */
+    private static CertificateBundle earlyCertificates(List<Batch> batches) {
+        List<BatchCertificate> certificates = batches.stream()
+                .flatMap(batch -> certificate(batch, batch.header().number()).certificates(CLUSTER).stream())
+                .toList();
+        return CertificateBundle.of(certificates, List.of());
+    }
+}
