@@ -47,13 +47,16 @@ class ExchangeOrdersTest extends Market {
 
     @Test
     void theRepeatOfAPayoutThatIsNotOnRecordIsNoSuccess() throws IOException {
-        enrol("unrecorded");
+        open("unrecorded");
         var unrecorded = new Instruction.PayOutV1("old", List.of(new Instruction.Transfer(name, new Money(500))));
         withCluster(client ->
                 client.exchange(cluster.folder().exchange()).order(unrecorded).join());
         Ran repeat = run("exchange pay-out %s --reference old", file("payout", "account,amount\nunrecorded,5\n"));
+        Ran shown = run("exchange payouts --reference old");
+        ok("exchange cancel unrecorded --reason Done");
         assertThat(repeat.out()).contains("Nothing changed", "no record");
         assertThat(repeat.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(shown.err()).contains("Payouts of 5.00 wait with no record");
     }
 
     @Test

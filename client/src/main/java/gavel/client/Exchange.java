@@ -180,7 +180,19 @@ public final class Exchange {
                 new Inquiry<>(client, 0, call, reply -> read(order, reply))
                         .patiently()
                         .provenOrAgreed(Said::proven),
-                Said::outcome);
+                Exchange::certain);
+    }
+
+    /** Validators say the same of an order that came too late and of one that they have forgotten. */
+    private static Outcome certain(Said said) {
+        if (!said.proven()
+                && said.outcome() instanceof Outcome.Refused refused
+                && refused.refusal() == Refusal.TOO_OLD) {
+            throw new ClusterException(
+                    false,
+                    "the order is dated before all that the ledger remembers, so whether it took effect is not known: check this machine's clock");
+        }
+        return said.outcome();
     }
 
     private Said read(Order order, Reply reply) {

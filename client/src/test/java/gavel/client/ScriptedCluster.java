@@ -104,6 +104,7 @@ public final class ScriptedCluster implements AutoCloseable {
     }
 
     public final Cluster cluster;
+    final SigningKey exchange = SigningKey.generate(new SecureRandom());
     final Queue<Asked> heard = new ConcurrentLinkedQueue<>();
     volatile Script script = _ -> {};
 
@@ -130,8 +131,7 @@ public final class ScriptedCluster implements AutoCloseable {
                     PinnedTrust.pin(tls.getPublic()),
                     List.of(new Roster.Endpoint(host, 1, port))));
         }
-        Roster roster =
-                new Roster("test", 1, QUORUM, 1, SigningKey.generate(random).verifyingKey(), members);
+        Roster roster = new Roster("test", 1, QUORUM, 1, exchange.verifyingKey(), members);
         cluster = new Cluster(
                 roster,
                 Ceremony.runInMemory(roster.id(), QUORUM, identities, random)

@@ -12,6 +12,7 @@ import gavel.client.sheet.Report;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.ledger.Payout;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.Result;
 import gavel.wire.Digest;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,7 +92,8 @@ final class Books {
             if (reference != null && report.lines().isEmpty()) {
                 throw new Failure(
                         unlessOutOfDate(client) == Exit.OK ? Exit.FAILED : Exit.UNAVAILABLE,
-                        "the ledger has no record of a payout named " + reference);
+                        "the ledger has no record of a payout named " + reference
+                                + unrecorded(client).map(". "::concat).orElse(""));
             }
             table.print(
                     this,
@@ -99,8 +102,29 @@ final class Books {
                             ? PayoutReport.columns()
                             : PayoutReport.columns().versioned(),
                     report.lines(),
-                    report.lines().isEmpty() ? "No payout is on record." : report.summary());
+                    report.lines().isEmpty() ? unrecorded(client).orElse("No payout is on record.") : report.summary());
             return unlessOutOfDate(client);
+        }
+
+        /** Releases before 2.0.0 ordered payouts that leave no record, and only the accounts show them. */
+        private Optional<String> unrecorded(Client client) {
+            Map<String, Long> recordedCents = Futures.await(
+                            client.exchange(key()).payouts(Optional.empty()))
+                    .stream()
+                    .filter(Payout::waits)
+                    .flatMap(payout -> payout.rows().stream())
+                    .collect(Collectors.toMap(
+                            Payout.Row::account, row -> row.ordered().cents(), Long::sum));
+            List<Money> amounts = Futures.await(client.reader().balances(key(), Optional.empty())).stream()
+                    .map(one -> one.pendingPayouts().cents() - recordedCents.getOrDefault(one.account(), 0L))
+                    .filter(cents -> cents > 0)
+                    .map(Money::new)
+                    .toList();
+            return amounts.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(
+                            "Payouts of %s wait with no record, as those of releases before 2.0.0 do: see 'gavel exchange accounts'."
+                                    .formatted(Words.sum(amounts.stream())));
         }
     }
 

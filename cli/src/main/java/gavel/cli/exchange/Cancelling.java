@@ -37,11 +37,14 @@ abstract class Cancelling extends ExchangeAction {
             if (e.isRefusal()) {
                 throw e;
             }
+            Cancellation.Holders holders = Futures.await(sent.holders());
+            if (holders.answered() >= cluster.quorum()) {
+                note("The log gave no outcome: " + e.getMessage());
+            }
             throw new Failure(
                     Exit.UNAVAILABLE,
                     "no quorum has logged the cancellation of %s yet. %s %s once a quorum is back: it cannot act twice."
-                            .formatted(
-                                    auction.name(), prospects(cluster, Futures.await(sent.holders())), howToRepeat()));
+                            .formatted(auction.name(), prospects(cluster, holders), howToRepeat()));
         }
     }
 

@@ -239,6 +239,7 @@ public final class ControlLog {
         if (block.height() == proofs.height()) {
             links.passOn(block, bytes);
         }
+        orders.onApplied(block.commit());
         moved();
     }
 

@@ -7,6 +7,7 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.Commit;
 import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -43,6 +44,17 @@ final class OrderDesk {
         if (!checking.run(self.peer(), () -> Pool.check(cluster, order), size -> checked(order, size, reply))) {
             reply.accept(refusal(Refusal.BUSY));
         }
+    }
+
+    /** Answers from the block itself, since the ledger forgets an order at once if it has the earliest date. */
+    void onApplied(Commit commit) {
+        commit.header().decision().ifPresent(decision -> {
+            Callers callers = waiting.remove(decision.order());
+            if (callers != null) {
+                OrderReply decided = new OrderReply(decision.outcome(), Optional.of(commit));
+                self.store().afterSync(() -> callers.replies().forEach(reply -> reply.accept(decided)));
+            }
+        });
     }
 
     void onBlock() {

@@ -191,6 +191,24 @@ class OvertakenOrdersTest {
     }
 
     @Test
+    void anOrderThatIsForgottenInItsOwnBlockStillGetsItsOutcome() {
+        TestCluster pair = TestCluster.of(2, 2, 1);
+        Market small = new Market(pair);
+        Order slow = small.order(enrol("alice", 1));
+        LogNet net = new LogNet(pair);
+        for (int height = 1; height <= 4096; height++) {
+            net.log(1).submit(small.order(READMIT));
+            net.msUntilHeight(height);
+        }
+        List<OrderReply> replies = new ArrayList<>();
+        net.log(1).order(slow, replies::add);
+        net.msUntil(() -> !replies.isEmpty());
+        assertThat(net.log(1).ledger().decided(slow)).isEmpty();
+        assertThat(replies.getFirst().proof().flatMap(proof -> proof.outcome(small.cluster, slow)))
+                .contains(new Outcome.Applied());
+    }
+
+    @Test
     void nobodyClaimsToHoldACancellationThatWasOvertaken() {
         LogNet net = new LogNet(KEYS);
         Instruction cancel = new Instruction.Cancel(market.id("day"), "too soon");

@@ -401,7 +401,7 @@ paths:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
-          description: Once it is logged. After 10 s the answer is 503, and the same order can be sent again.
+          description: Once it is logged. After 10 s the answer is 503, and the same order can be sent again. `too_old` with no proof means that it will not be logged from now on, and may have been before.
           content:
             application/json: {schema: {$ref: "#/components/schemas/OrderReply"}}
             application/vnd.gavel.wire: {}

@@ -1,0 +1,73 @@
+package gavel.client;
+
+import static gavel.client.ScriptedCluster.LIARS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.OrderReply;
+import gavel.wire.Wire;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExchangeTest extends OnScriptedCluster {
+    private static final Instruction SUSPEND = new Instruction.Suspend("anna", true);
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000})
+    void liarsCannotMoveTheHeightThatIsSigned(long lie) {
+        order(asked -> asked.reply(new Replies.Height(asked.turn() < LIARS ? lie : 40)), new Outcome.Applied());
+        assertThat(signed()).isEqualTo(new Order.After(40, SUSPEND));
+    }
+
+    @Test
+    void nothingIsSignedOnTheWordOfValidatorsThatHearNoQuorum() {
+        AtomicInteger answers = new AtomicInteger();
+        order(
+                asked -> {
+                    if (answers.incrementAndGet() <= ScriptedCluster.SIZE) {
+                        asked.replyWithoutQuorum(new Replies.Height(39));
+                    } else {
+                        asked.reply(new Replies.Height(40));
+                    }
+                },
+                new Outcome.Applied());
+        assertThat(signed()).isEqualTo(new Order.After(40, SUSPEND));
+    }
+
+    @Test
+    void anOrderThatTheLedgerMayHaveForgottenIsNotCalledRefused() {
+        assertThatExceptionOfType(ClusterException.class)
+                .isThrownBy(() ->
+                        order(asked -> asked.reply(new Replies.Height(40)), new Outcome.Refused(Refusal.TOO_OLD, "")))
+                .withMessageContaining("whether it took effect is not known")
+                .matches(failure -> !failure.isRefusal());
+    }
+
+    private void order(ScriptedCluster.Script height, Outcome unproved) {
+        servers.script = asked -> {
+            if (asked.path().equals(Urls.HEIGHT)) {
+                height.answer(asked);
+            } else {
+                asked.reply(new OrderReply(unproved, Optional.empty()));
+            }
+        };
+        Futures.await(network.client().exchange(servers.exchange).order(SUSPEND));
+    }
+
+    private Order.Content signed() {
+        return servers.heard.stream()
+                .filter(asked -> asked.path().equals(Urls.ORDERS))
+                .map(asked -> Wire.decode(Order.class, asked.body()).content())
+                .findFirst()
+                .orElseThrow();
+    }
+}
