@@ -3,11 +3,16 @@ package gavel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.LogNet;
+import gavel.core.Peer;
 import gavel.core.TestCluster;
+import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Body;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +57,21 @@ class SameCloseTest {
         net.log(1).submit(market.order(new Instruction.Cancel(market.id("first"), "Storm")));
         net.runMs(1000);
         assertThat(stages()).containsExactly(Stage.CLOSED);
+    }
+
+    @Test
+    void nobodyVotesForALeaderThatPutsTheSecondFirst() {
+        ControlLog log = net.log(4);
+        Body body = new Body(List.of(market.close("second", 0), market.close("second", 1)));
+        BlockHeader header = new BlockHeader(
+                3, log.state().commit().orElseThrow().header().digest(), body.digest(), Optional.empty());
+        net.runMs(10);
+        net.traffic.clear();
+        log.onMessage(
+                new Peer(log.leader(), 0),
+                new LogMessage.Propose(log.view(), header, Optional.empty(), Optional.of(body)));
+        net.runMs(1000);
+        assertThat(net.traffic).noneMatch(packet -> packet.message() instanceof LogMessage.Voted);
     }
 
     private void cut(String name, int shard) {
