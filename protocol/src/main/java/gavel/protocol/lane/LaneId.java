@@ -10,7 +10,7 @@ public record LaneId(int owner, int boot) implements Comparable<LaneId> {
 
     /** Reads what {@link #toString} writes. */
     public static LaneId parse(String text) {
-        if (!text.matches("[0-9]{1,9}\\.[0-9]{1,9}")) {
+        if (!text.matches("[0-9]{1,10}\\.[0-9]{1,10}")) {
             throw new IllegalArgumentException("a lane is written as owner.boot, such as 3.1");
         }
         int dot = text.indexOf('.');
