@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.protocol.api.Pass;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.KeyFile;
+import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import java.io.IOException;
@@ -19,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A handover cannot be undone, so no slip in giving it may leave the balances where nobody can move them. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -110,18 +117,69 @@ class HandoverTest {
         assertThat(admin.gavel(exchange(NEXT, "accounts")).notes()).doesNotContain("handed over");
     }
 
-    @Test
-    void anAuditDoesNotTakeInheritedBalancesAsProved() throws Exception {
-        admin.ok(handOver(OLD, NEXT));
-        write("lots.csv", "lot,reserve\nnorth,1\n");
-        admin.ok(exchange(NEXT, "list @lots.csv --name first --close +3s"));
-        admin.ok("auction results --wait --auction first --cluster " + file(NEXT));
-        admin.ok("audit export first --out @first --key @exchange.key --cluster " + file(NEXT));
-
-        String audit = "audit @first --cluster " + file(NEXT);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAuditDoesNotTakeInheritedBalancesAsProved(boolean byAnOldRelease) throws Exception {
+        if (byAnOldRelease) {
+            handOverInTheFirstForm();
+        } else {
+            admin.ok(handOver(OLD, NEXT));
+        }
+        String audit = holdAndExport("first");
         admin.refused(audit, 3, "with which the previous cluster handed over");
         String inherited = admin.gavel(audit).text().replaceFirst("(?s).*keys of checkpoint (\\w+).*", "$1");
         assertThat(admin.ok(audit + " --trust " + inherited)).contains("PASSED ON TRUST");
+
+        admin.ok(handOver(OLD, NEXT));
+        assertThat(admin.ok(holdAndExport("second")))
+                .as("after a repeat of the handover")
+                .contains("PASSED ON TRUST");
+    }
+
+    /** Returns the command that audits it. */
+    private String holdAndExport(String name) throws IOException {
+        write("lots.csv", "lot,reserve\nnorth,1\n");
+        admin.ok(exchange(NEXT, "list @lots.csv --close +3s --name " + name));
+        admin.ok("auction results --wait --auction %s --cluster %s".formatted(name, file(NEXT)));
+        admin.ok("audit export %s --out @%s --key @exchange.key --cluster %s".formatted(name, name, file(NEXT)));
+        return "audit @%s --chain @audits.json --cluster %s".formatted(name, file(NEXT));
+    }
+
+    private void handOverInTheFirstForm() {
+        Cluster old = ClusterFile.read(folder.resolve(file(OLD).substring(1)));
+        SigningKey key = KeyFile.read(folder.resolve("exchange.key"));
+        try (Network from = new Network(old);
+                Network to = new Network(next)) {
+            from.client()
+                    .exchange(key)
+                    .order(new Instruction.HandOver(next.roster(), next.key()))
+                    .join();
+            // Each order has had a block: the enrolment, the credit and this one.
+            CertifiedCheckpoint last = null;
+            while (last == null) {
+                last = from.client()
+                        .archive()
+                        .checkpoint(3)
+                        .exceptionally(_ -> null)
+                        .join();
+            }
+            byte[] page = from.client()
+                    .archive()
+                    .page(last.checkpoint(), 0, Pass.sign(old, key, Times.nowNs()))
+                    .join();
+            Roster roster = old.roster();
+            var unnamed = new Instruction.RosterV1(
+                    roster.name(),
+                    roster.epoch(),
+                    roster.threshold(),
+                    roster.shards(),
+                    roster.exchange(),
+                    roster.members());
+            to.client()
+                    .exchange(key)
+                    .order(new Instruction.InheritV1(unnamed, old.key(), last, 0, page))
+                    .join();
+        }
     }
 
     /** All three make the quorum, so that an answer with no proof takes them all. */

@@ -2,7 +2,6 @@ package gavel.client.audit;
 
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Ended;
-import gavel.protocol.ledger.Instruction;
 import gavel.protocol.log.Block;
 import gavel.wire.Digest;
 import java.util.LinkedHashSet;
@@ -19,6 +18,10 @@ final class Ancestry {
     private final AuditChain chain;
     private final Set<Digest> mayTrust;
     private final Findings findings;
+
+    /** The last checkpoint between the export's start and its end. Only that one is named, since no other is enough. */
+    private final Optional<Digest> latest;
+
     private final Set<String> gaps = new LinkedHashSet<>();
     private final Set<Digest> trusted = new LinkedHashSet<>();
 
@@ -28,8 +31,14 @@ final class Ancestry {
         this.chain = chain;
         this.mayTrust = mayTrust;
         this.findings = findings;
+        List<Block> blocks = day.history().blocks();
+        this.latest = Optional.ofNullable(
+                        day.checkpoints().lowerEntry(blocks.getLast().height()))
+                .map(entry -> entry.getValue().statement());
         day.history().base().ifPresent(base -> checkStart(base.checkpoint()));
-        day.history().blocks().forEach(this::check);
+        day.inherited().ifPresent(last -> trust(last, "with which the previous cluster handed over"));
+        blocks.subList(0, blocks.size() - 1).forEach(this::checkEarlier);
+        checkOwn(blocks.getLast());
     }
 
     List<String> gaps() {
@@ -41,7 +50,7 @@ final class Ancestry {
         return new AuditChain.Link(
                 day.auction().listing().name(),
                 last.height(),
-                last.commit().header().digest(),
+                digest(last),
                 day.basis().leadsTo(),
                 List.copyOf(trusted));
     }
@@ -62,26 +71,39 @@ final class Ancestry {
         }
     }
 
-    private void check(Block block) {
-        block.body().order().ifPresent(order -> {
-            if (order.instruction() instanceof Instruction.Inherit inherit) {
-                trust(inherit.last().checkpoint(), "with which the previous cluster handed over");
-            }
-        });
-        boolean isOwn = block.height() == day.history().blocks().getLast().height();
+    /** An auction that is audited again must not rest on its own earlier audit. */
+    private void checkOwn(Block block) {
+        chain.at(block.height())
+                .filter(earlier -> !earlier.block().equals(digest(block)))
+                .ifPresent(earlier -> follow(earlier, false, "block " + block.height()));
+    }
+
+    /** The rest of the log depends on nothing before a checkpoint, so one that is proved or trusted closes all gaps. */
+    private void checkEarlier(Block block) {
+        Optional<Digest> after =
+                Optional.ofNullable(day.checkpoints().get(block.height())).map(Checkpoint::statement);
         Optional<AuditChain.Link> earlier = chain.at(block.height());
         if (earlier.isPresent()) {
-            boolean agrees =
-                    earlier.get().block().equals(block.commit().header().digest());
-            // An auction that is audited again must not rest on its own earlier audit.
-            if (!isOwn || !agrees) {
-                follow(earlier.get(), agrees, "block " + block.height());
-            }
-        } else if (!isOwn) {
+            follow(
+                    earlier.get(),
+                    earlier.get().block().equals(digest(block))
+                            && earlier.get().checkpoint().equals(after),
+                    "block " + block.height());
+            after.ifPresent(_ -> gaps.clear());
+        } else if (after.filter(this::mayTrust).isPresent()) {
+            trusted.add(after.get());
+            gaps.clear();
+        } else {
             settledAt(block.height())
-                    .ifPresent(
-                            other -> gaps.add("the result of %s (%s), which moved money first and needs its own audit"
-                                    .formatted(other.name(), other.id())));
+                    .ifPresent(other ->
+                            gaps.add("the result of %s (%s), which moved money first and needs its own audit%s"
+                                    .formatted(
+                                            other.name(),
+                                            other.id(),
+                                            after.filter(it -> latest.equals(Optional.of(it)))
+                                                    .map(it -> ", or trust in checkpoint " + it
+                                                            + ", which covers all up to it")
+                                                    .orElse(""))));
         }
     }
 
@@ -96,11 +118,21 @@ final class Ancestry {
     }
 
     private void trust(Checkpoint checkpoint, String which) {
-        if (mayTrust.contains(checkpoint.statement())) {
+        if (mayTrust(checkpoint.statement())) {
             trusted.add(checkpoint.statement());
         } else {
-            gaps.add("the balances and keys of checkpoint " + checkpoint.statement() + ", " + which);
+            String name = latest.isEmpty() ? "of checkpoint " + checkpoint.statement() : "that it starts from";
+            gaps.add("the balances and keys " + name + ", " + which);
         }
+    }
+
+    private boolean mayTrust(Digest checkpoint) {
+        return mayTrust.contains(checkpoint)
+                || chain.links().stream().anyMatch(link -> link.trusted().contains(checkpoint));
+    }
+
+    private static Digest digest(Block block) {
+        return block.commit().header().digest();
     }
 
     private Optional<Ended> settledAt(long height) {

@@ -2,8 +2,8 @@ package gavel.client.audit;
 
 import gavel.protocol.Cluster;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +32,7 @@ public record AuditChain(Digest cluster, List<Link> links) {
 
     /** A file that does not exist yet is an empty chain. */
     public static AuditChain read(Cluster cluster, Path file) {
-        AuditChain chain = Files.exists(file) ? FORMAT.read(file) : empty(cluster);
+        AuditChain chain = Presence.exists(file) ? FORMAT.read(file) : empty(cluster);
         if (!chain.cluster.equals(cluster.id())) {
             throw new IllegalArgumentException(
                     "%s has the audits of cluster %s. Each key ceremony starts a chain of its own"

@@ -4,6 +4,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Names;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
@@ -63,7 +64,7 @@ public record Export(Path folder) {
     }
 
     boolean has(Parts<?> file) {
-        return Files.exists(folder.resolve(file.name()));
+        return Presence.exists(folder.resolve(file.name()));
     }
 
     static Parts<OpenedChunk> keys(int shard, LaneId lane) {
@@ -77,7 +78,7 @@ public record Export(Path folder) {
 
     /** Throws IllegalArgumentException if this is not a whole export from that cluster. */
     public Manifest manifest(Cluster cluster) {
-        if (!Files.exists(folder.resolve(MANIFEST_FILE))) {
+        if (!Presence.exists(folder.resolve(MANIFEST_FILE))) {
             throw new IllegalArgumentException(folder + " is not a finished export: it has no " + MANIFEST_FILE);
         }
         Manifest manifest = MANIFEST.read(folder.resolve(MANIFEST_FILE));
@@ -134,7 +135,7 @@ public record Export(Path folder) {
     byte[] read(String name) {
         Path file = folder.resolve(name);
         try {
-            Fault.unless(Files.isRegularFile(file), Finding.Kind.FILE, name + " is missing");
+            Fault.unless(Presence.isFile(file), Finding.Kind.FILE, name + " is missing");
             Fault.unless(Files.size(file) < Integer.MAX_VALUE - Long.BYTES, Finding.Kind.FILE, name + " is over 2 GB");
             return Files.readAllBytes(file);
         } catch (IOException e) {

@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -157,6 +158,34 @@ class AuditTest {
 
         days.startLate(export, UnaryOperator.identity());
         Audit next = audit(export, trusting);
+        assertThat(next.verdict()).isEqualTo(Audit.Verdict.PASSED_ON_TRUST);
+        assertThat(next.link().orElseThrow().trusted()).containsExactly(start);
+    }
+
+    @Test
+    void aChainCanBeginAtAnAuctionThatWasListedBeforeTheLastOneSettled() {
+        AuditChain none = AuditChain.empty(days.cluster);
+        List<Digest> named = Pattern.compile("checkpoint (\\p{XDigit}{64})")
+                .matcher(String.join(" ", audit(export, none).gaps()))
+                .results()
+                .map(match -> Digest.fromHex(match.group(1)))
+                .toList();
+        assertThat(named).containsExactly(basis(days.quiet).leadsTo().orElseThrow());
+
+        Audit begun = audit(export, none, named.getFirst());
+        assertThat(begun.verdict()).isEqualTo(Audit.Verdict.PASSED_ON_TRUST);
+        assertThat(begun.link().orElseThrow().trusted()).isEqualTo(named);
+        assertThat(audit(export, none, basis(export).startsFrom().orElseThrow()).verdict())
+                .as("trust that leaves a result unproved")
+                .isEqualTo(Audit.Verdict.UNCHAINED);
+    }
+
+    @Test
+    void anExportThatStartsBeforeTheChainsFirstLinkFollowsFromThatLink() {
+        AuditChain none = AuditChain.empty(days.cluster);
+        Digest start = basis(days.quiet).startsFrom().orElseThrow();
+        Audit next =
+                audit(export, none.with(audit(days.quiet, none, start).link().orElseThrow()));
         assertThat(next.verdict()).isEqualTo(Audit.Verdict.PASSED_ON_TRUST);
         assertThat(next.link().orElseThrow().trusted()).containsExactly(start);
     }

@@ -7,6 +7,7 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Snapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * A stretch of the log that proves a ledger's state to someone with only the cluster file.
@@ -20,6 +21,11 @@ public record History(Optional<CertifiedCheckpoint> base, List<byte[]> pages, Li
      * {@link Ledger#lastSettled} has the cuts, funds and result. It throws IllegalArgumentException naming any fault.
      */
     public Ledger replay(Cluster cluster) {
+        return replay(cluster, (_, _) -> {});
+    }
+
+    /** The same, and shows {@code visitor} each block with the ledger that follows it. */
+    public Ledger replay(Cluster cluster, BiConsumer<Block, Ledger> visitor) {
         Chain chain = new Chain(cluster);
         base.ifPresent(certified -> {
             Checkpoint checkpoint = certified.checkpoint();
@@ -33,6 +39,7 @@ public record History(Optional<CertifiedCheckpoint> base, List<byte[]> pages, Li
         for (Block block : blocks) {
             require(block.verify(cluster), "block " + block.height() + " does not match its certificate");
             chain.apply(block);
+            visitor.accept(block, chain.ledger());
         }
         return chain.ledger();
     }
