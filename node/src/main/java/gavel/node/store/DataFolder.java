@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,16 +70,26 @@ public record DataFolder(Path path) {
     /** The same, but a damaged one is refused too. */
     public Database openUndamaged(Cluster cluster, Peer peer) {
         Path folder = store(cluster);
-        if (Presence.exists(folder.resolve(Database.DAMAGE_MARK))) {
-            throw damaged(folder, "a read found damage in it");
-        } else if (hasContent(folder) && !Presence.exists(folder.resolve("CURRENT"))) {
-            throw damaged(folder, "its CURRENT file is gone");
-        }
+        evidentDamage(folder).ifPresent(why -> {
+            throw unopened(folder, why, true, new IOException(why));
+        });
         return open(folder, Owner.of(cluster, peer));
     }
 
-    private static StoreException damaged(Path folder, String why) {
-        return new StoreException("cannot open the store in " + folder + ": " + why, true, new IOException(why));
+    private static Optional<String> evidentDamage(Path folder) {
+        try {
+            if (Presence.exists(folder.resolve(Database.DAMAGE_MARK))) {
+                return Optional.of("a read found damage in it");
+            }
+            return Optional.of("its CURRENT file is gone")
+                    .filter(_ -> hasContent(folder) && !Presence.exists(folder.resolve("CURRENT")));
+        } catch (UncheckedIOException e) {
+            throw unopened(folder, String.valueOf(e.getCause()), false, e);
+        }
+    }
+
+    private static StoreException unopened(Path folder, String why, boolean damage, Exception cause) {
+        return new StoreException("cannot open the store in " + folder + ": " + why, damage, cause);
     }
 
     private static Database open(Path folder, Owner owner) {

@@ -43,7 +43,7 @@ public final class DurableFiles {
 
     /** Makes a folder and those above it, durably. */
     public static void createFolder(Path folder) throws IOException {
-        if (!Files.isDirectory(folder)) {
+        if (!Presence.isFolder(folder)) {
             createFolder(parent(folder));
             Files.createDirectories(folder);
             sync(parent(folder));
@@ -83,8 +83,7 @@ public final class DurableFiles {
             Path file = replace ? replaced(name) : name;
             Path folder = parent(file);
             createFolder(folder);
-            // A temporary file is its owner's alone from the start.
-            Path draft = Files.createTempFile(folder, ".gavel", ".tmp");
+            Path draft = Drafts.create(folder);
             try {
                 Files.write(draft, content);
                 var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);

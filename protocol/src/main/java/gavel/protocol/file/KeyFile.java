@@ -24,6 +24,7 @@ public record KeyFile(VerifyingKey publicKey, byte[] seed) {
 
     /** Fails if the file exists. */
     public static void write(Path file, SigningKey key) {
+        Drafts.removeAbandoned(DurableFiles.parent(file));
         FORMAT.write(file, of(key));
     }
 
