@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.fetch.Congestion;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -25,6 +26,7 @@ public final class Self {
     private final Host host;
     private final List<Peer> shardPeers;
     private final Liveness liveness;
+    private final Congestion congestion;
     private final CloseTimes closeTimes;
     private Boots boots;
     private boolean active;
@@ -39,6 +41,7 @@ public final class Self {
                 .mapToObj(validator -> new Peer(validator, peer.shard()))
                 .toList();
         this.liveness = new Liveness(cluster, peer.validator(), host);
+        this.congestion = new Congestion(this);
         this.closeTimes = new CloseTimes(host);
         this.boots = Boots.none(cluster.size());
     }
@@ -91,6 +94,10 @@ public final class Self {
 
     public Liveness liveness() {
         return liveness;
+    }
+
+    public Congestion congestion() {
+        return congestion;
     }
 
     public CloseTimes closeTimes() {

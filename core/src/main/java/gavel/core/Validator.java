@@ -149,6 +149,8 @@ public final class Validator {
             case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
             case ResultMessage it -> copier.onMessage(from, it);
             case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
+            case Message.Ping(long sentNs) when neighbour -> self.send(from, new Message.Echo(sentNs));
+            case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
             case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
             case RefillMessage it when neighbour -> refill.onMessage(sender, it);
@@ -156,7 +158,12 @@ public final class Validator {
             when neighbour && !runs.containsKey(it.auction()) -> refill.onBatches(sender, it);
             case LaneMessage it
             when neighbour && self.active() -> run(it.auction()).ifPresent(run -> run.onMessage(sender, it));
-            case Message.Heartbeat _, RecoveryMessage _, RefillMessage _, LaneMessage _ -> {}
+            case Message.Heartbeat _,
+                    Message.Ping _,
+                    Message.Echo _,
+                    RecoveryMessage _,
+                    RefillMessage _,
+                    LaneMessage _ -> {}
         }
     }
 
@@ -245,6 +252,7 @@ public final class Validator {
                 && runs.values().stream()
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.liveness().beat(self.active(), backlogNs, mayRest, self::broadcast);
+        self.congestion().tick();
         retireRuns();
         refill.tick();
         // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.

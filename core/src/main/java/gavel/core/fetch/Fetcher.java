@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * whatever the other keys do. A new key goes to the peer with the fewest unanswered questions, which stays with one
  * that helps, spreads a burst, and leaves liars for last.
  *
+ * <p>While replies queue on a slow link, more questions would only queue copies behind them. So it waits for as long as
+ * {@link Congestion} shows that honest peers' replies take.
+ *
  * <p>The caller bounds the keys that it {@link #want}s. All else is bounded here: the keys that a peer may {@link
  * #offer}, and one reply under check for each key and peer.
  *
@@ -60,6 +63,9 @@ public final class Fetcher<K> {
         /** Who was asked last, until it fails or the wait ends. */
         @Nullable
         Peer awaited;
+
+        /** Whether the awaited peer has failed already, so that its link need not be waited for. */
+        boolean hopeless;
 
         long dueNs;
         int misses;
@@ -168,6 +174,7 @@ public final class Fetcher<K> {
         Request request = requests.get(key);
         if (request != null && request.awaited != null) {
             request.dueNs = host.monotonicNs();
+            request.hopeless = true;
             advance(key, request);
         }
     }
@@ -225,6 +232,11 @@ public final class Fetcher<K> {
             if (host.monotonicNs() - request.dueNs < 0 || request.checking.contains(request.awaited)) {
                 return;
             }
+            if (isOnItsWay(request, request.awaited)) {
+                request.dueNs = host.monotonicNs() + leastWaitNs / 2;
+                wakeWhenDue(key, request);
+                return;
+            }
             request.awaited = null;
             request.misses++;
         }
@@ -240,6 +252,14 @@ public final class Fetcher<K> {
         }
     }
 
+    private boolean isOnItsWay(Request request, Peer awaited) {
+        Congestion congestion = self.congestion();
+        return !request.hopeless
+                && congestion.isBehind(awaited)
+                && host.monotonicNs() - request.askedNs.getOrDefault(awaited, 0L)
+                        < leastWaitNs + 2 * congestion.delayNs();
+    }
+
     private Optional<Peer> next(Request request) {
         List<Peer> all = new ArrayList<>(request.offering);
         if (request.mode == Mode.WANTED) {
@@ -252,6 +272,8 @@ public final class Fetcher<K> {
         return (heard.isEmpty() ? all : heard)
                 .stream()
                         .filter(peer -> restedNs.apply(peer) >= WAITS_BEFORE_REPEAT * waitNs)
+                        .filter(peer -> !request.askedNs.containsKey(peer)
+                                || !self.congestion().isBehind(peer))
                         .min(Comparator.comparing(restedNs)
                                 .reversed()
                                 .thenComparing(peer -> !request.offering.contains(peer))
@@ -268,9 +290,15 @@ public final class Fetcher<K> {
             release(peer);
         }
         request.awaited = peer;
+        request.hopeless = false;
         request.askedNs.put(peer, host.monotonicNs());
         unanswered.merge(peer, 1L, Long::sum);
         self.send(peer, question.apply(key));
+        host.after(Duration.ofNanos(leastWaitNs / 2), () -> {
+            if (peer.equals(request.awaited) && request.equals(requests.get(key))) {
+                self.congestion().measure(peer);
+            }
+        });
     }
 
     /** Timers cannot be cancelled, so each replaces the one before by its number. */

@@ -4,10 +4,12 @@ import gavel.wire.Tag;
 
 /**
  * What one process sends another. Tags: 1-19 recovery, 20-49 lanes and the close, 50-89 the log, 90-129 opening,
- * 130-159 tallies, 160-169 refilling. Any field may be a lie, so a handler checks every index and size before it uses it.
+ * 130-159 tallies, 160-169 refilling, 170-179 links. Any field may be a lie, so a handler checks every index and size before it uses it.
  */
 public sealed interface Message
         permits Message.Heartbeat,
+                Message.Ping,
+                Message.Echo,
                 OpeningMessage,
                 RecoveryMessage,
                 LaneMessage,
@@ -37,4 +39,17 @@ public sealed interface Message
      */
     @Tag(1)
     record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting) implements Message {}
+
+    /** Asks for an {@link Echo}, to learn how far behind the receiver's bulk link to the sender is. */
+    @Tag(170)
+    record Ping(long sentNs) implements Message {}
+
+    /** It queues behind all the bulk that was sent before it. */
+    @Tag(171)
+    record Echo(long sentNs) implements Message {
+        @Override
+        public boolean bulk() {
+            return true;
+        }
+    }
 }

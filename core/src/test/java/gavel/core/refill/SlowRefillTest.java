@@ -13,6 +13,42 @@ import org.junit.jupiter.api.Test;
 class SlowRefillTest {
     private final SettledShard shard = new SettledShard();
 
+    /** All peers share a link that takes 2 s for each batch with bids. */
+    @Test
+    void aRefillTakesAboutAsLongAsItsBytesDo() {
+        long[] freeAtNs = {0};
+        int[] carried = {0};
+        shard.toFirst = (_, message, deliver) -> {
+            Message sent = message instanceof LaneMessage.Batches reply ? upTo(1, reply) : message;
+            if (!sent.bulk()) {
+                deliver.accept(sent);
+                return;
+            }
+            boolean large = sent instanceof LaneMessage.Batches reply
+                    && reply.batches().stream()
+                            .anyMatch(batch -> batch.entries().count() > 0);
+            carried[0] += large ? 1 : 0;
+            freeAtNs[0] = Math.max(freeAtNs[0], shard.agenda.nowNs()) + (large ? 2_000_000_000L : 0);
+            shard.agenda.after(Duration.ofNanos(freeAtNs[0] - shard.agenda.nowNs()), () -> deliver.accept(sent));
+        };
+        int needed = SettledShard.SIZE * SettledShard.BATCHES_PER_LANE;
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Duration.ofSeconds(3L * needed))).isTrue();
+        assertThat(carried[0]).isBetween(needed, needed * 5 / 4);
+    }
+
+    @Test
+    void aPeerThatAnswersNothingCostsOnlyAShortWait() {
+        long mutedAtNs = shard.agenda.nowNs() + Duration.ofMillis(500).toNanos();
+        shard.toFirst = (from, message, deliver) -> {
+            if (from != 2 || !message.bulk() || (message instanceof Message.Echo && shard.agenda.nowNs() < mutedAtNs)) {
+                deliver.accept(message instanceof LaneMessage.Batches reply ? upTo(1, reply) : message);
+            }
+        };
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Duration.ofSeconds(6))).isTrue();
+    }
+
     @Test
     void anAuctionThatIsComingSlowlyIsNotLeftToTheArchives() {
         shard.toFirst = (from, message, deliver) -> {
