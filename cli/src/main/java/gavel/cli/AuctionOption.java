@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.Futures;
+import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import java.util.Comparator;
@@ -36,7 +37,7 @@ public final class AuctionOption {
      * are all that says which auction it is for. They are refused if they could ever have meant another. A cancelled
      * auction of the same name is the same one, postponed.
      */
-    public AuctionInfo meant(Client client) {
+    public AuctionInfo meant(Client client, Trader trader) {
         AuctionInfo auction = open(client);
         if (!isOpen(auction) || auction.id().toString().equals(name)) {
             return auction;
@@ -62,6 +63,13 @@ public final class AuctionOption {
                                     auction.name(),
                                     Words.time(auction.closeNs()),
                                     namesake.isPresent() ? auction.id() : auction.name()));
+        }
+        if (client.cluster().roster().epoch() > 1 && (name == null || trader.hasBidElsewhere(name, all(client)))) {
+            throw new Failure(
+                    Exit.BAD_INPUT,
+                    ("nothing was sent: this command could be a repeat of one for an auction before the handover. "
+                                    + "For %s, which closes at %s, give --auction %s")
+                            .formatted(auction.name(), Words.time(auction.closeNs()), auction.id()));
         }
         return auction;
     }

@@ -6,6 +6,7 @@ import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,7 +60,7 @@ class ChangesFromFileTest extends Market {
     void threadsShareWritesAndNeitherOverspendNorLeaveTwoAmountsStanding() throws IOException {
         open("crowd");
         Path credit = file("credit", "account,amount\ncrowd,10000\n");
-        withBids(bids -> {
+        List<OwnBid> replacements = withBids(bids -> {
             List<Boolean> placed = together(30, i -> {
                 Wish wish = Wish.of("north", new Money(2_000), Optional.empty(), "r" + i);
                 try {
@@ -77,12 +78,21 @@ class ChangesFromFileTest extends Market {
                     200,
                     i -> bids.replace(standing.get(i % 20).reference(), new Money(3_000 + i), Optional.empty(), false));
         });
+        // One that a later call overtakes is never sealed.
+        List<String> sealed = replacements.stream()
+                .map(OwnBid::slot)
+                .filter(slot -> !slot.equals(Digest.ZERO))
+                .map(Digest::toString)
+                .toList();
+        assertThat(replacements)
+                .allMatch(bid -> !bid.slot().equals(Digest.ZERO) || bid.state() == OwnBid.State.REPLACED);
+        assertThat(json("bid list").findValuesAsText("slot")).containsAll(sealed);
         assertThat(json("bid list").findValuesAsText("state"))
-                .hasSize(220)
+                .hasSize(20 + sealed.size())
                 .containsOnly("acknowledged", "replaced")
                 .filteredOn("acknowledged"::equals)
                 .hasSize(20);
-        assertThat(storeFiles()).isLessThan(2 * 220);
+        assertThat(storeFiles()).isLessThan(2 * (20 + sealed.size()));
         ok("exchange cancel crowd --reason Done");
     }
 

@@ -1,12 +1,15 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Fate;
 import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -15,6 +18,8 @@ import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -51,6 +56,25 @@ class LastInstructionTest extends Market {
         ok("auction results --wait");
         assertThat(json("account winnings").findValuesAsText("price"))
                 .containsExactly("90.00", "90.00", "90.00", "190.00");
+    }
+
+    @Test
+    void aChangeThatWasHeldUpDoesNotOverrideOneGivenAfterIt() throws IOException {
+        open("slow");
+        ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,500\n"));
+        InstantSource earlier = InstantSource.fixed(Instant.now());
+        ok("bid withdraw north");
+        ok("bid replace south 100");
+        withCluster(client -> {
+            Bids heldUp = new Trader(client, AccountFolder.open(folder.resolve(name)), earlier).bids(auction());
+            assertThat(List.of("north", "south"))
+                    .map(lot -> heldUp.replace(lot, new Money(19_000), Optional.empty(), false))
+                    .map(OwnBid::describe)
+                    .containsExactly("withdrawn", "replaced");
+            return assertThatThrownBy(() -> heldUp.withdraw("south")).hasMessageContaining("not withdrawn");
+        });
+        assertThat(json("bid list").findValuesAsText("state")).containsExactly("withdrawn", "acknowledged");
+        ok("exchange cancel slow --reason Done");
     }
 
     @Test

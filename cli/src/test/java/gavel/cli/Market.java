@@ -60,6 +60,7 @@ abstract class Market {
     static Path folder;
 
     static EmbeddedCluster cluster;
+    static Weather weather;
     String name;
 
     /** Whether commands get the test's name as their --auction. */
@@ -69,7 +70,8 @@ abstract class Market {
 
     @BeforeAll
     static void start() throws Exception {
-        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3);
+        weather = new Weather();
+        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3, weather::clock, weather::lets);
     }
 
     @AfterAll
@@ -102,6 +104,21 @@ abstract class Market {
         ok("exchange list %s --name %s --close +1h", file("lots", LOTS), name);
     }
 
+    /** A backup of the account's folder. */
+    Path copy() throws IOException {
+        return copy(folder.resolve(name));
+    }
+
+    static Path copy(Path from) throws IOException {
+        Path to = Files.createTempDirectory(folder, "backup").resolve("copy");
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file).toString()).normalize());
+            }
+        }
+        return to;
+    }
+
     /** Leaves the store as a crash just after sealing would. */
     void loseTheReceipts() throws IOException {
         deleteFromStore(file -> !file.endsWith("1.bids"));
@@ -119,10 +136,17 @@ abstract class Market {
     }
 
     static void storeRefusal(Path file, Digest slot) throws IOException {
-        store(
-                file,
-                new BidStore.Change(
-                        List.of(), List.of(), List.of(new BidStore.Refused(slot, Reason.INSUFFICIENT_FUNDS))));
+        storeRefusal(file, slot, Reason.INSUFFICIENT_FUNDS);
+    }
+
+    /** The first entry in the store's last file. */
+    BidStore.Sealed lastSealed() throws IOException {
+        BidStore.Stored stored = Wire.decode(BidStore.Stored.class, Files.readAllBytes(lastStoreFile()));
+        return Wire.decode(BidStore.Change.class, stored.change()).sealed().getFirst();
+    }
+
+    static void storeRefusal(Path file, Digest slot, Reason reason) throws IOException {
+        store(file, new BidStore.Change(List.of(), List.of(), List.of(new BidStore.Refused(slot, reason))));
     }
 
     /** Leaves an entry in the store that no validator has seen. The wish must give its deposit. */
@@ -174,7 +198,11 @@ abstract class Market {
 
     /** Keeps one view of the store throughout, as the desk does. */
     <T> T withBids(Function<Bids, T> work) {
-        return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(folder.resolve(name)))
+        return withBids(folder.resolve(name), work);
+    }
+
+    <T> T withBids(Path account, Function<Bids, T> work) {
+        return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(account))
                 .bids(Futures.await(client.reader().auction(name)))));
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Wish;
+import gavel.protocol.api.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +64,37 @@ class RepeatedBidsTest extends Market {
         assertThat(ok("bid place north 140")).contains("acknowledged");
         assertThat(json("bid list").findValuesAsText("amount")).containsExactly("310.00", "20.00", "130.00", "140.00");
         ok("exchange cancel typo --reason Done");
+    }
+
+    @Test
+    void theSameAmountUnderAnotherReferenceIsASecondBid() throws IOException {
+        open("dated");
+        ok("bid send %s", file("saved", "lot,amount,reference\nnorth,190,01.03.2027\n"));
+        Path converted = file("converted", "lot,amount,reference\nnorth,190,2027-03-01\n");
+        assertThat(refused("bid send %s", converted)).contains("you already bid 190.00 on north", "--further");
+        assertThat(ok("bid send %s --further", converted)).contains("1 acknowledged");
+        ok("exchange cancel dated --reason Done");
+    }
+
+    @Test
+    void aReferenceHasOneAmountOnALot() throws IOException {
+        open("shared");
+        Path both = file("both", "lot,amount,reference\nnorth,190,a\nnorth,90,a\n");
+        assertThat(refused("bid send %s --further", both)).contains("row 3", "at 190.00");
+        ok("bid place north 190 --reference a");
+        assertThat(refused("bid send %s --further", both)).contains("row 3", "at 190.00");
+        ok("exchange cancel shared --reason Done");
+    }
+
+    @Test
+    void aRefusedBidThatWasReplacedAndWithdrawnStaysSo() throws IOException {
+        open("ghost");
+        ok("bid place north 190 --reference a");
+        storeRefusal(lastStoreFile(), withBids(Bids::stored).getFirst().slot(), Reason.BAD_PROOF);
+        ok("bid replace a 90");
+        ok("bid withdraw a");
+        assertThat(refused("bid place north 190 --reference a")).contains("given before");
+        ok("exchange cancel ghost --reason Done");
     }
 
     @Test

@@ -6,7 +6,6 @@ import gavel.client.trader.Bids;
 import gavel.client.trader.Progress;
 import gavel.client.trader.UnknownBid;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.stream.Stream;
@@ -82,16 +81,5 @@ class RestoredFolderTest extends Market {
         return bids.unknownBids().stream()
                 .filter(bid -> bid.describe().equals("won"))
                 .map(UnknownBid::lot);
-    }
-
-    private Path copy() throws IOException {
-        Path from = folder.resolve(name);
-        Path to = Files.createTempDirectory(folder, name).resolve("copy");
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(from.relativize(file).toString()).normalize());
-            }
-        }
-        return to;
     }
 }

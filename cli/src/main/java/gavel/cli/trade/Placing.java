@@ -95,7 +95,7 @@ abstract class Placing extends TraderAction {
         @Override
         protected Exit run(Client client, Trader trader) {
             Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference);
-            AuctionInfo auction = which.meant(client);
+            AuctionInfo auction = which.meant(client, trader);
             Bids.Placed placed = trader.bids(auction).place(List.of(wish), consent(), Progress.NONE);
             OwnBid bid = placed.bids().getFirst();
             if (bid.state() == OwnBid.State.WITHDRAWN || bid.state() == OwnBid.State.REPLACED) {
@@ -152,7 +152,7 @@ abstract class Placing extends TraderAction {
 
         @Override
         protected Exit run(Client client, Trader trader) {
-            AuctionInfo auction = which.meant(client);
+            AuctionInfo auction = which.meant(client, trader);
             CarryOver carried = trader.bids(auction)
                     .carryOver(Optional.ofNullable(from), consent())
                     .orElseThrow(() -> new Failure(

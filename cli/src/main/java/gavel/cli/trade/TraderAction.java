@@ -14,6 +14,8 @@ import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -41,13 +43,16 @@ public abstract class TraderAction extends ClusterAction {
     @Mixin
     private FolderOption folder;
 
+    /** A command that is held up must not override one that was typed after it. */
+    private final Instant given = Instant.now();
+
     protected abstract Exit run(Client client, Trader trader) throws Exception;
 
     /** Finds the auction and gets ready to bid in it, while the caller reads its file. The result throws if that failed. */
     static Supplier<AuctionInfo> meanwhile(AuctionOption which, Client client, Trader trader) {
         CompletableFuture<AuctionInfo> found = CompletableFuture.supplyAsync(
                 () -> {
-                    AuctionInfo auction = which.meant(client);
+                    AuctionInfo auction = which.meant(client, trader);
                     trader.bids(auction).getReady();
                     return auction;
                 },
@@ -79,6 +84,6 @@ public abstract class TraderAction extends ClusterAction {
 
     @Override
     protected final Exit run(Client client) throws Exception {
-        return run(client, new Trader(client, folder.open()));
+        return run(client, new Trader(client, folder.open(), InstantSource.fixed(given)));
     }
 }

@@ -106,7 +106,11 @@ class ReleasesTest {
         for (String auction : SETTLED) {
             assertThat(admin.ok("auction results --csv --auction " + auction + CLUSTER))
                     .contains("north,sold,anna,150.25,100.00,3,");
-            assertThat(admin.ok("bid list --auction " + auction + ANNA)).contains("won", "withdrawn");
+            // Only one validator has monday's bids, so no quorum can say that the folder lacks none.
+            Administrator.Ran list = admin.gavel("bid list --auction " + auction + ANNA);
+            assertThat(list.text()).contains("won", "withdrawn");
+            assertThat(list.notes().contains("archived")).isEqualTo(auction.equals("monday"));
+            assertThat(list.exit()).isEqualTo(auction.equals("monday") ? 1 : 0);
             admin.ok("audit export " + auction + " --out @" + auction + EXCHANGE);
             assertThat(admin.ok("audit @" + auction + " --chain @audits.json" + CLUSTER))
                     .contains("10 entries")

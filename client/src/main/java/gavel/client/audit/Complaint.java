@@ -35,10 +35,9 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
 
     /** Throws IllegalArgumentException if the export is not of the receipt's auction. */
     public static Complaint settle(Cluster cluster, Export export, Evidence claim) {
-        return switch (claim) {
-            case ReceiptFile receipt -> byReceipt(cluster, export, receipt);
-            case RowProofFile proof -> byRow(cluster, export, proof);
-        };
+        return claim instanceof RowProofFile proof
+                ? byRow(cluster, export, proof)
+                : byReceipt(cluster, export, (ReceiptFile) claim);
     }
 
     private static Export.Manifest manifest(Cluster cluster, Export export, Digest auction) {

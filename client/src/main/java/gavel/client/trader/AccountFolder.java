@@ -4,8 +4,8 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Names;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.KeyFile;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -29,7 +29,7 @@ public record AccountFolder(Path path, String name) {
     /** Makes the folder and a key. If the account is there already, it keeps its keys. */
     public static AccountFolder create(Path path, String name) {
         AccountFolder folder = new AccountFolder(path, name);
-        if (Files.exists(path.resolve(OWNER_FILE)) && !open(path).name().equals(name)) {
+        if (Presence.exists(path.resolve(OWNER_FILE)) && !open(path).name().equals(name)) {
             throw new IllegalArgumentException(
                     path + " belongs to the account " + open(path).name());
         }
@@ -41,7 +41,7 @@ public record AccountFolder(Path path, String name) {
     }
 
     public static AccountFolder open(Path path) {
-        if (!Files.exists(path.resolve(OWNER_FILE))) {
+        if (!Presence.exists(path.resolve(OWNER_FILE))) {
             throw new IllegalArgumentException(path + " is not an account's folder: 'gavel account create' makes one");
         }
         return new AccountFolder(path, FORMAT.read(path.resolve(OWNER_FILE)).account());

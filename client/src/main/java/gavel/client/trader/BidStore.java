@@ -104,7 +104,7 @@ public final class BidStore {
         }
     }
 
-    /** A change was given then, by this machine's clock. Another copy's may be in its way until it is {@link Checked}. */
+    /** A change was given or repeated then, by this machine's clock. Another copy's may be in its way until it is {@link Checked}. */
     @Tag(7)
     public record Given(Digest slot, long atNs) implements Note {}
 
@@ -131,7 +131,8 @@ public final class BidStore {
     private final Map<Digest, Receipt> receipts = new HashMap<>();
     private final Map<Digest, Note> verdicts = new HashMap<>();
     private final Map<Digest, Reason> objections = new HashMap<>();
-    private final Map<Digest, Given> unchecked = new HashMap<>();
+    private final Map<Digest, Long> givenNs = new HashMap<>();
+    private final Set<Digest> unchecked = new HashSet<>();
     private final Map<Digest, Held> held = new LinkedHashMap<>();
     private final Turns turns = new Turns(this::transact);
     private @Nullable Families families;
@@ -163,6 +164,11 @@ public final class BidStore {
             caughtUpHold = hold();
         }
         return work.get();
+    }
+
+    /** Says what the auction is called. This needs no lock. */
+    void name(String auction) {
+        files.name(auction);
     }
 
     /** While this stays the same, so does all that the store knows. */
@@ -202,6 +208,7 @@ public final class BidStore {
         receipts.clear();
         verdicts.clear();
         objections.clear();
+        givenNs.clear();
         unchecked.clear();
         held.clear();
         complete = false;
@@ -273,12 +280,12 @@ public final class BidStore {
 
     /** Whether it is a change that may yet have to be sealed again, with a higher revision than another copy's. */
     boolean isUnchecked(Sealed entry) {
-        return unchecked.containsKey(entry.slot());
+        return unchecked.contains(entry.slot());
     }
 
-    /** When a change that {@link #isUnchecked} was given. */
+    /** When the trader last asked for this change. */
     Optional<Long> givenNs(Sealed change) {
-        return Optional.ofNullable(unchecked.get(change.slot())).map(Given::atNs);
+        return Optional.ofNullable(givenNs.get(change.slot()));
     }
 
     /** Whether it lacks its receipt, or the comparison that confirms a change. */
@@ -312,18 +319,20 @@ public final class BidStore {
     }
 
     /** This must come before their first sending. A replacement counts without its original, so it is held if that is. */
-    void add(List<Sealed> entries, long nowNs) {
+    void add(List<Sealed> entries) {
         for (Sealed entry : entries) {
             unwrittenEntries.add(entry);
             apply(entry);
-            if (entry.original().isPresent()) {
-                add(new Given(entry.slot(), nowNs));
-                Held hold = held.get(entry.original().get());
-                if (hold != null && !entry.isWithdrawal()) {
-                    add(new Held(entry.slot(), hold.forced()));
-                }
+            Held hold = entry.original().map(held::get).orElse(null);
+            if (hold != null && !entry.isWithdrawal()) {
+                add(new Held(entry.slot(), hold.forced()));
             }
         }
+    }
+
+    /** Notes when a change was asked for, since one that is still being checked may have been asked for earlier. */
+    void given(Sealed change, long atNs) {
+        add(new Given(change.slot(), atNs));
     }
 
     void hold(List<Sealed> bids, boolean forced) {
@@ -445,7 +454,12 @@ public final class BidStore {
                 held.remove(slot);
                 forgetRefusal(slot);
             }
-            case Given given -> unchecked.put(given.slot(), given);
+            case Given(Digest slot, long atNs) -> {
+                givenNs.put(slot, atNs);
+                if (!receipts.containsKey(slot)) {
+                    unchecked.add(slot);
+                }
+            }
             case Checked(Digest slot) -> unchecked.remove(slot);
             case Held bid -> {
                 held.put(bid.slot(), bid);

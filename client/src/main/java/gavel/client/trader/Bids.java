@@ -5,6 +5,7 @@ import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Times;
 import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Revisions.Target;
 import gavel.client.trader.Sealing.Step;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -91,6 +92,7 @@ public final class Bids {
         Bidding bidding = client.bidding(auction.id(), auction.closeNs(), shard);
         this.stage = new AuctionStage(client.reader(), auction);
         this.store = store;
+        store.name(auction.name());
         this.views = new Views(store, stage);
         this.accesses = new Accesses(trader, stage);
         this.lookups = new Lookups(trader, auction.id(), shard, store, bidding);
@@ -160,7 +162,8 @@ public final class Bids {
 
     /**
      * Puts a new bid in the place of one, in one step: if the new one is refused, the old one stands. It ranks as new, and
-     * overrides every earlier change to the bid, whether or not those arrive.
+     * overrides every earlier change to the bid, whether or not those arrive. If a later change is stored while it waits for
+     * the cluster, it is never sealed, and is returned as replaced or withdrawn with a slot of zero.
      *
      * @param deposit empty to keep the old bid's
      */
@@ -172,21 +175,23 @@ public final class Bids {
     /** Replaces many bids, and returns the new ones. If any has a mistake, none is sent. */
     public List<OwnBid> replace(List<Repricing> repricings, boolean force, Progress progress) {
         Changes.Made made = changes.replace(repricings, force, progress);
-        return store.locked(() -> made.changes().stream()
-                .map(bid -> views.answer(bid, made.comparison().isWhole()))
+        return store.locked(() -> IntStream.range(0, repricings.size())
+                .mapToObj(i -> made.isOvertaken(i)
+                        ? Views.overtaken(repricings.get(i), made.changes().get(i))
+                        : views.answer(made.changes().get(i), made.comparison().isWhole()))
                 .toList());
     }
 
     /** Makes every check that {@link #replace} would. It seals nothing. */
     public List<PlannedChange> planReplacing(List<Repricing> repricings, boolean force) {
-        List<Sealed> bids = findToPlan(repricings.stream().map(Repricing::bid).toList(), Family::isWithdrawn);
+        List<Target> bids = findToPlan(repricings.stream().map(Repricing::bid).toList(), Family::isWithdrawn);
         List<Step> steps = changes.previewReplacing(bids, repricings, force);
         return store.locked(() -> planned(bids, steps));
     }
 
     /** The same for {@link #withdraw}. */
     public List<PlannedChange> planWithdrawing(List<BidName> names) {
-        List<Sealed> bids = findToPlan(names, _ -> false);
+        List<Target> bids = findToPlan(names, _ -> false);
         return store.locked(() -> planned(bids, changes.revisions().withdrawals(bids)));
     }
 
@@ -200,6 +205,10 @@ public final class Bids {
         Changes.Made made = changes.withdraw(List.of(name), Progress.NONE);
         Sealed withdrawal = made.changes().getFirst();
         return store.locked(() -> {
+            if (!withdrawal.isWithdrawal()) {
+                throw new ClusterException(
+                        true, "the bid was not withdrawn, since it was replaced after that was asked");
+            }
             if (store.receipt(withdrawal).isEmpty()) {
                 throw store.refusal(withdrawal)
                         .map(reason ->
@@ -360,10 +369,10 @@ public final class Bids {
     }
 
     /** A preview shows what stands as far as it can be known at once. The change itself is compared again. */
-    private List<Sealed> findToPlan(List<BidName> names, Predicate<Family> isGone) {
+    private List<Target> findToPlan(List<BidName> names, Predicate<Family> isGone) {
         AuctionStage.requireOpen(stage.lastHeard());
         var _ = comparisons.briefly(comparisons.next());
-        return finder.find(names, isGone);
+        return changes.find(names, isGone);
     }
 
     /** Goes by each withdrawal itself, since the folder's own bid may have been overridden whatever came of that. */
@@ -372,12 +381,15 @@ public final class Bids {
             Withdrawn all = new Withdrawn(new ArrayList<>(), new ArrayList<>());
             for (Sealed withdrawal : made.changes()) {
                 Family family = store.families().of(withdrawal);
-                boolean done = made.comparison().isWhole()
+                boolean done = withdrawal.isWithdrawal()
+                        && made.comparison().isWhole()
                         && store.receipt(withdrawal).isPresent()
                         && !store.isUnchecked(withdrawal);
                 Sealed bid = family.latestOwnBid().filter(_ -> done).orElse(family.latestBid());
                 OwnBid view = views.of(bid);
-                if (done || store.refusal(withdrawal).isEmpty()) {
+                if (done
+                        || (withdrawal.isWithdrawal()
+                                && store.refusal(withdrawal).isEmpty())) {
                     view = view.as(done ? OwnBid.State.WITHDRAWN : OwnBid.State.UNCONFIRMED);
                 }
                 if (store.isOwnBid(bid)) {
@@ -390,9 +402,10 @@ public final class Bids {
         });
     }
 
-    private List<PlannedChange> planned(List<Sealed> bids, List<Step> steps) {
+    private List<PlannedChange> planned(List<Target> bids, List<Step> steps) {
         Iterator<Step> next = steps.iterator();
         return bids.stream()
+                .map(Target::bid)
                 .map(bid -> {
                     Family family = store.families().of(bid);
                     Sealed old = family.latestBid();

@@ -7,12 +7,14 @@ import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Comparisons.Outcome;
 import gavel.client.trader.Revisions.FundsNeeded;
+import gavel.client.trader.Revisions.Target;
 import gavel.client.trader.Sealing.Step;
 import gavel.protocol.lane.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -32,18 +34,30 @@ record Changes(
         Dispatch dispatch,
         Courier courier,
         Lookups lookups) {
-    /** @param changes one for each bid, whatever came of it */
-    record Made(List<Sealed> changes, Outcome comparison) {}
+    /** @param changes one for each bid, whatever came of it, and the step behind each */
+    record Made(List<Sealed> changes, List<Step> steps, Outcome comparison) {
+        boolean isOvertaken(int position) {
+            return steps.get(position) instanceof Sealing.Overtaken;
+        }
+    }
 
     Made replace(List<Repricing> repricings, boolean force, Progress progress) {
         List<BidName> names = repricings.stream().map(Repricing::bid).toList();
-        List<Sealed> bids = finder.find(names, Family::isWithdrawn);
+        List<Target> bids = find(names, Family::isWithdrawn);
         return change(names, bids, () -> replacing(bids, repricings, force), progress);
     }
 
     Made withdraw(List<BidName> names, Progress progress) {
-        List<Sealed> bids = finder.find(names, _ -> false);
+        List<Target> bids = find(names, _ -> false);
         return change(names, bids, () -> withdrawing(bids), progress);
+    }
+
+    /** The instruction dates from this call, however long it then waits for the cluster. */
+    List<Target> find(List<BidName> names, Predicate<Family> isGone) {
+        long givenNs = trader.givenNs();
+        return finder.find(names, isGone).stream()
+                .map(bid -> new Target(bid, givenNs))
+                .toList();
     }
 
     /**
@@ -60,12 +74,14 @@ record Changes(
                 .filter(store::isDoubtful)
                 .toList()));
         long aheadNs = Futures.await(trader.client().reader().clockNs()) - Times.nowNs();
-        List<Sealed> latest = store.locked(() -> givenLast(stuck(stuck), aheadNs));
-        List<Sealed> withdrawals = latest.stream().filter(Sealed::isWithdrawal).toList();
+        List<Target> latest = store.locked(() -> givenLast(stuck(stuck), aheadNs));
+        List<Target> withdrawals =
+                latest.stream().filter(change -> change.bid().isWithdrawal()).toList();
         var _ = change(List.of(), withdrawals, () -> withdrawing(withdrawals), progress);
-        List<Sealed> prices =
-                latest.stream().filter(change -> !change.isWithdrawal()).toList();
+        List<Target> prices =
+                latest.stream().filter(change -> !change.bid().isWithdrawal()).toList();
         List<Repricing> repricings = prices.stream()
+                .map(Target::bid)
                 .map(change -> new Repricing(
                         BidName.of(change.slot().toString()),
                         change.wish().amount(),
@@ -89,35 +105,35 @@ record Changes(
      *
      * @param aheadNs how far the validators' clocks are ahead of this machine's
      */
-    private List<Sealed> givenLast(List<Sealed> changes, long aheadNs) {
-        List<Sealed> latest = new ArrayList<>();
+    private List<Target> givenLast(List<Sealed> changes, long aheadNs) {
+        List<Target> latest = new ArrayList<>();
         for (Sealed change : changes) {
-            long givenNs = store.givenNs(change).orElseThrow() + aheadNs;
+            long givenNs = store.givenNs(change).orElseThrow();
             List<Optional<Receipt>> receipts = store.families().of(change).rivals(change).stream()
                     .map(store::receipt)
                     .toList();
             if (receipts.stream()
                     .flatMap(Optional::stream)
-                    .anyMatch(it -> it.rank().stampNs() > givenNs)) {
+                    .anyMatch(it -> it.rank().stampNs() > givenNs + aheadNs)) {
                 store.giveUp(change);
             } else if (receipts.stream().allMatch(Optional::isPresent)) {
-                latest.add(change);
+                latest.add(new Target(change, givenNs));
             }
         }
         return latest;
     }
 
-    private Dispatch.Ready withdrawing(List<Sealed> bids) {
+    private Dispatch.Ready withdrawing(List<Target> bids) {
         return dispatch.store(
-                dispatch.comparisons().keyOf(bids.getFirst()), () -> plan(bids, revisions.withdrawals(bids)));
+                dispatch.comparisons().keyOf(bids.getFirst().bid()), () -> plan(bids, revisions.withdrawals(bids)));
     }
 
     /** Only the account's present key may ask for its funds, so it is not asked unless a deposit rises. */
-    private Dispatch.Ready replacing(List<Sealed> bids, List<Repricing> repricings, boolean force) {
+    private Dispatch.Ready replacing(List<Target> bids, List<Repricing> repricings, boolean force) {
         Terms terms = dispatch.accesses().terms();
         try {
             return dispatch.store(
-                    dispatch.comparisons().keyOf(bids.getFirst()),
+                    dispatch.comparisons().keyOf(bids.getFirst().bid()),
                     () -> plan(bids, revisions.replacements(terms, OptionalLong.empty(), bids, repricings, force)));
         } catch (FundsNeeded _) {
             return dispatch.store(
@@ -130,7 +146,7 @@ record Changes(
     }
 
     /** What {@link #replace} would seal for these bids. */
-    List<Step> previewReplacing(List<Sealed> bids, List<Repricing> repricings, boolean force) {
+    List<Step> previewReplacing(List<Target> bids, List<Repricing> repricings, boolean force) {
         Terms terms = dispatch.accesses().terms();
         try {
             return store.locked(() -> revisions.replacements(terms, OptionalLong.empty(), bids, repricings, force));
@@ -141,18 +157,19 @@ record Changes(
         }
     }
 
-    private Dispatch.Plan plan(List<Sealed> bids, List<Step> steps) {
+    private Dispatch.Plan plan(List<Target> bids, List<Step> steps) {
         return new Dispatch.Plan(
-                Stream.concat(steps.stream(), bids.stream().flatMap(revisions::tidying))
+                Stream.concat(steps.stream(), bids.stream().map(Target::bid).flatMap(revisions::tidying))
                         .toList(),
                 List.of(),
+                bids.stream().map(Target::givenNs).toList(),
                 Dispatch.Guard.AFTER_SENDING);
     }
 
     /** @param names must still mean these bids once the folder has been compared */
-    private Made change(List<BidName> names, List<Sealed> bids, Supplier<Dispatch.Ready> storing, Progress progress) {
+    private Made change(List<BidName> names, List<Target> bids, Supplier<Dispatch.Ready> storing, Progress progress) {
         if (bids.isEmpty()) {
-            return new Made(bids, Outcome.WHOLE);
+            return new Made(List.of(), List.of(), Outcome.WHOLE);
         }
         AuctionStage.requireOpen(stage.lastHeard());
         dispatch.accesses().identify();
@@ -168,7 +185,7 @@ record Changes(
             }
             List<Sealed> sent = ready.entries();
             if (store.locked(() -> isFinished(names, sent, changes))) {
-                return new Made(changes, outcome);
+                return new Made(changes, ready.steps(), outcome);
             }
             ready = afterSending(storing);
         }

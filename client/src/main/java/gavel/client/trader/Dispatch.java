@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Comparisons.Outcome;
@@ -32,8 +31,11 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
         AFTER_SENDING
     }
 
-    /** @param adding the positions of the steps that add a bid */
-    record Plan(List<Step> steps, List<Integer> adding, Guard guard) {}
+    /**
+     * @param adding the positions of the steps that add a bid
+     * @param givenNs when the trader asked for each of the first steps, if they are changes
+     */
+    record Plan(List<Step> steps, List<Integer> adding, List<Long> givenNs, Guard guard) {}
 
     /** @param entries one for each step */
     record Ready(List<Step> steps, List<Sealed> entries, Courier.Load load) {}
@@ -71,11 +73,20 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
             List<Sealed> entries = steps.equals(draft.plan().steps()) ? drafted : sealing.entries(draft.key(), steps);
             List<Sealed> fresh = new ArrayList<>();
             for (int i = 0; i < steps.size(); i++) {
-                if (!(steps.get(i) instanceof Sealing.Repeat)) {
+                if (!(steps.get(i) instanceof Sealing.Stored)) {
                     fresh.add(entries.get(i));
                 }
             }
-            store.add(fresh, Times.nowNs());
+            store.add(fresh);
+            for (int i = 0; i < steps.size(); i++) {
+                Sealed entry = entries.get(i);
+                if (i < plan.givenNs().size() && !(steps.get(i) instanceof Sealing.Overtaken)) {
+                    store.given(entry, plan.givenNs().get(i));
+                } else if (!(steps.get(i) instanceof Sealing.Stored)
+                        && entry.original().isPresent()) {
+                    store.given(entry, trader.givenNs());
+                }
+            }
             List<Sealed> added = plan.adding().stream().map(entries::get).toList();
             if (cleared || guard == Guard.NONE) {
                 store.release(added);
@@ -110,7 +121,7 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
         if (accesses.isRemembered()) {
             try {
                 Draft draft = draft(accesses.recent(), planner);
-                if (!draft.plan().steps().stream().allMatch(Sealing.Repeat.class::isInstance)) {
+                if (!draft.plan().steps().stream().allMatch(Sealing.Stored.class::isInstance)) {
                     return draft;
                 }
             } catch (Mistakes _) {

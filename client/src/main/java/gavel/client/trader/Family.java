@@ -192,6 +192,11 @@ final class Family {
         return last(entry -> !store.isFound(entry)).filter(store::isUnchecked);
     }
 
+    /** The latest change that was asked for from this folder. */
+    Optional<Sealed> lastGiven() {
+        return last(entry -> store.givenNs(entry).isPresent());
+    }
+
     /** Whether a withdrawal has a receipt, and no later instruction may stand. */
     boolean isWithdrawn() {
         return lastUnchecked().filter(store::isOwnBid).isEmpty()
@@ -232,10 +237,11 @@ final class Family {
                 .isPresent();
     }
 
-    /** The latest bid that was not refused, or else the latest of all: what a change starts from. */
+    /** The latest bid that was not refused or turned away, or else the latest of all: what a change starts from. */
     Sealed latestBid() {
         return last(entry -> !entry.isWithdrawal()
                         && state(entry) != State.REFUSED
+                        && store.objection(entry).isEmpty()
                         && (store.isFound(entry)
                                 || store.receipt(entry).isPresent()
                                 || rivals(entry).isEmpty()))

@@ -17,6 +17,8 @@ final class LastWords {
         STANDS,
         WITHDRAWN,
         REFUSED,
+        /** It was never sent, because the folder proved to be an old copy. */
+        HELD,
         /** Another copy of the folder has, or may have, the last word. */
         UNKNOWN,
         /** A later listing lacks it, and has another bid of this folder on its lot. */
@@ -75,6 +77,8 @@ final class LastWords {
             kind = Kind.UNKNOWN;
         } else if (last.isWithdrawal()) {
             kind = Kind.WITHDRAWN;
+        } else if (store.mayDouble(last)) {
+            kind = Kind.HELD;
         } else {
             kind = family.isTurnedDown(last) ? Kind.REFUSED : Kind.STANDS;
         }

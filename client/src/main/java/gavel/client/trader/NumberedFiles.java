@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,7 +16,7 @@ final class NumberedFiles {
 
     /** Their numbers, lowest first. A folder that does not exist has none. */
     static List<Integer> in(Path folder, String prefix, String suffix) {
-        if (!Files.isDirectory(folder)) {
+        if (!Presence.isFolder(folder)) {
             return List.of();
         }
         Pattern name = Pattern.compile(Pattern.quote(prefix) + "([1-9][0-9]{0,8})" + Pattern.quote(suffix));

@@ -102,7 +102,7 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
         }
         Terms.checkFunds(depositsCents, access.freeCents(trader, store), mistakes);
         Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
-        return new Dispatch.Plan(steps, adding, guard(matches, consent));
+        return new Dispatch.Plan(steps, adding, List.of(), guard(matches, consent));
     }
 
     /** A repeat cannot double a bid, so it is sent at once. But another copy may have changed it. */

@@ -124,6 +124,8 @@ final class Postponement {
                             word.wish().map(Wish::reference).orElse(""),
                             "this folder is an old copy, and another copy has the last word on it",
                             true));
+                case HELD ->
+                    Optional.of(leftOut(word, "it was never sent, since this folder proved to be an old copy", false));
                 case SUPERSEDED -> Optional.of(leftOut(word, "you have bid on its lot since", false));
                 case STANDS -> {
                     if (overtaken) {

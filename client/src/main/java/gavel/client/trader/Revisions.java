@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Sealing.Step;
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
 
 /** Works out what must be sealed for a change to override all else that the store knows of its bid. Hold the store's lock. */
 record Revisions(BidStore store) {
+    /** @param givenNs when the trader asked for the change, by this machine's clock */
+    record Target(Sealed bid, long givenNs) {}
+
     /** Ends a plan that was tried without the account's funds, and needs them. */
     static final class FundsNeeded extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -22,17 +26,19 @@ record Revisions(BidStore store) {
      * @param freeCents if it is empty and a deposit rises, it throws {@link FundsNeeded}
      */
     List<Step> replacements(
-            Terms terms, OptionalLong freeCents, List<Sealed> bids, List<Repricing> repricings, boolean force) {
+            Terms terms, OptionalLong freeCents, List<Target> bids, List<Repricing> repricings, boolean force) {
         List<String> mistakes = new ArrayList<>();
         List<Step> steps = new ArrayList<>();
         // Replacements arrive in any order, so one that lowers its deposit cannot pay for one that raises it.
         List<Long> raisesCents = new ArrayList<>();
         for (int i = 0; i < bids.size(); i++) {
-            Family family = store.families().of(bids.get(i));
+            Family family = store.families().of(bids.get(i).bid());
             Repricing repricing = repricings.get(i);
             Sealed old = family.latestBid();
             Sealed last = family.last();
-            if (family.isWithdrawn()) {
+            if (isOvertaken(bids.get(i))) {
+                steps.add(new Sealing.Overtaken(family.lastGiven().orElseThrow()));
+            } else if (family.isWithdrawn()) {
                 mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
             } else if (store.isOwnBid(last)
                     && family.prevails(last)
@@ -62,13 +68,28 @@ record Revisions(BidStore store) {
     }
 
     /** One step for each bid. */
-    List<Step> withdrawals(List<Sealed> bids) {
-        return bids.stream()
-                .map(store.families()::of)
-                .<Step>map(family -> isWithdrawal(family.last()) && family.prevails(family.last())
-                        ? new Sealing.Repeat(family.last())
-                        : new Sealing.Withdrawal(family.latestBid(), family.nextChange()))
-                .toList();
+    List<Step> withdrawals(List<Target> bids) {
+        return bids.stream().map(this::withdrawal).toList();
+    }
+
+    private Step withdrawal(Target target) {
+        Family family = store.families().of(target.bid());
+        if (isOvertaken(target)) {
+            return new Sealing.Overtaken(family.lastGiven().orElseThrow());
+        }
+        return isWithdrawal(family.last()) && family.prevails(family.last())
+                ? new Sealing.Repeat(family.last())
+                : new Sealing.Withdrawal(family.latestBid(), family.nextChange());
+    }
+
+    /** Whether a later change was stored while this one waited. A time in the future only shows that the clock was set back. */
+    private boolean isOvertaken(Target target) {
+        return store.families()
+                .of(target.bid())
+                .lastGiven()
+                .flatMap(store::givenNs)
+                .filter(atNs -> atNs > target.givenNs() && atNs <= Times.nowNs())
+                .isPresent();
     }
 
     /** What else must arrive for a bid's last change to stand alone. Only folders of older releases lead to any. */

@@ -29,17 +29,24 @@ record Sealing(Sealer sealer, Digest auction, int shard) {
     }
 
     /** An entry that the store has already. */
-    record Repeat(Sealed entry) implements Step {
+    sealed interface Stored extends Step {
+        Sealed entry();
+
         @Override
-        public Optional<Money> amount() {
-            return Optional.of(entry.wish().amount()).filter(_ -> !entry.isWithdrawal());
+        default Optional<Money> amount() {
+            return Optional.of(entry().wish().amount()).filter(_ -> !entry().isWithdrawal());
         }
 
         @Override
-        public Money deposit() {
-            return entry.deposit();
+        default Money deposit() {
+            return entry().deposit();
         }
     }
+
+    record Repeat(Sealed entry) implements Stored {}
+
+    /** A change that the trader asked for after this one, and that was stored first. It takes this one's place. */
+    record Overtaken(Sealed entry) implements Stored {}
 
     /** A bid, which takes the place of another if it has a {@code change}. */
     record Bid(Wish wish, int lot, Money deposit, Optional<Change> change) implements Step {
@@ -92,7 +99,7 @@ record Sealing(Sealer sealer, Digest auction, int shard) {
         for (Step step : steps) {
             entries.add(
                     switch (step) {
-                        case Repeat(Sealed entry) -> entry;
+                        case Stored stored -> stored.entry();
                         case Bid bid -> sealed(bids.only(next++), bid.wish());
                         case Withdrawal(Sealed bid, Change change) ->
                             sealed(sealer.withdrawal(bidder, bid.entry().lot(0), change), bid.wish());

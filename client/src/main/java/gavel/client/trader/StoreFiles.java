@@ -3,6 +3,8 @@ package gavel.client.trader;
 import gavel.client.trader.BidStore.Change;
 import gavel.client.trader.BidStore.Stored;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.Presence;
 import gavel.wire.Domain;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
@@ -11,7 +13,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A store's numbered files. Each is written whole or not at all, and never touched again. Hold the folder's lock. */
 final class StoreFiles {
@@ -19,7 +23,14 @@ final class StoreFiles {
     private static final String SUFFIX = ".bids";
     private static final Domain CHECKSUM = new Domain("bid-store");
 
+    private static final FileFormat<Label> LABEL = new FileFormat<>("bids", 1, Label.class, false);
+    private static final String LABEL_FILE = "auction.json";
+
+    /** The auction's name, which no validator can give once its cluster has handed over. */
+    record Label(String auction) {}
+
     private final Path folder;
+    private volatile @Nullable String name;
     private int count;
     private boolean whole;
 
@@ -27,12 +38,24 @@ final class StoreFiles {
         this.folder = folder;
     }
 
+    /** Stores from before version 3 have none. */
+    static Optional<String> nameIn(Path folder) {
+        return Optional.of(folder.resolve(LABEL_FILE))
+                .filter(Presence::exists)
+                .map(file -> LABEL.read(file).auction());
+    }
+
+    /** It is written with the first file. This needs no lock. */
+    void name(String auction) {
+        name = auction;
+    }
+
     /** Refuses a store with a gap, as an unfinished copy leaves, and one that was put back under a running desk. */
     List<Change> unread() {
-        if (count > 0 && !Files.exists(file(count))) {
+        if (count > 0 && !Presence.exists(file(count))) {
             throw missing(file(count));
         }
-        List<Path> unread = IntStream.iterate(count + 1, number -> Files.exists(file(number)), number -> number + 1)
+        List<Path> unread = IntStream.iterate(count + 1, number -> Presence.exists(file(number)), number -> number + 1)
                 .mapToObj(this::file)
                 .toList();
         List<Change> changes = unread.parallelStream().map(StoreFiles::read).toList();
@@ -46,6 +69,10 @@ final class StoreFiles {
     }
 
     void append(Change change) {
+        String auction = name;
+        if (count == 0 && auction != null) {
+            DurableFiles.writeSecret(folder.resolve(LABEL_FILE), LABEL.encode(new Label(auction)));
+        }
         byte[] bytes = Wire.encode(change);
         DurableFiles.createSecret(
                 file(count + 1), Wire.encode(new Stored(VERSION, CHECKSUM.hashRaw(bytes, 0, bytes.length), bytes)));

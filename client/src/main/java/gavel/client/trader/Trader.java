@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
@@ -10,11 +11,14 @@ import gavel.protocol.tally.LotResult;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
 public final class Trader {
     private final Client client;
     private final AccountFolder folder;
+    private final InstantSource given;
     private final Map<Digest, BidStore> stores = new ConcurrentHashMap<>();
     private final Map<Digest, Bids> bids = new ConcurrentHashMap<>();
 
@@ -32,6 +37,12 @@ public final class Trader {
     private long auctionsHold = -1;
 
     public Trader(Client client, AccountFolder folder) {
+        this(client, folder, InstantSource.system());
+    }
+
+    /** @param given says when an instruction was given. Of two changes to a bid the later stands, whichever is quicker */
+    public Trader(Client client, AccountFolder folder, InstantSource given) {
+        this.given = given;
         this.client = client;
         this.folder = folder;
     }
@@ -87,6 +98,16 @@ public final class Trader {
                 .toList();
     }
 
+    /** Whether the folder has bids in an auction that is not among these, and that had this name or may have had it. */
+    public boolean hasBidElsewhere(String name, List<AuctionInfo> listed) {
+        Set<Digest> ids = listed.stream().map(AuctionInfo::id).collect(Collectors.toSet());
+        return folder.auctions().stream()
+                .filter(auction -> !ids.contains(auction))
+                .anyMatch(auction -> StoreFiles.nameIn(folder.bids(auction))
+                        .map(name::equals)
+                        .orElse(true));
+    }
+
     /** What the folder's bids in one auction may hold. A damaged store must not stop the bidding in another auction. */
     long heldCents(Digest auction) {
         BidStore store = store(auction);
@@ -106,6 +127,10 @@ public final class Trader {
             auctionsHold = locked.hold();
         }
         return auctions;
+    }
+
+    long givenNs() {
+        return Times.toNs(given.instant());
     }
 
     Client client() {

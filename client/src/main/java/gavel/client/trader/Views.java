@@ -2,7 +2,9 @@ package gavel.client.trader;
 
 import gavel.client.trader.BidStore.Sealed;
 import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Shows a store's entries as bids. It takes the lock itself. */
@@ -17,6 +19,23 @@ record Views(BidStore store, AuctionStage stage) {
 
     OwnBid of(Sealed bid) {
         return store.locked(() -> OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED));
+    }
+
+    /** A replacement that was never sealed, because {@code later} was stored first. */
+    static OwnBid overtaken(Repricing repricing, BidStore.Sealed later) {
+        return new OwnBid(
+                Digest.ZERO,
+                later.wish().lot(),
+                repricing.amount(),
+                repricing.deposit().orElse(later.deposit()),
+                later.wish().reference(),
+                later.isWithdrawal() ? OwnBid.State.WITHDRAWN : OwnBid.State.REPLACED,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     /** As the answer to an instruction. A bid is said to stand only if no other copy of the folder can have changed it. */

@@ -2,8 +2,14 @@ package gavel.protocol.file;
 
 import gavel.protocol.tally.ProvedRow;
 import gavel.wire.Digest;
+import java.nio.file.Path;
 
 /** The proof of an entry's row in the result, which serves in place of a lost receipt. Like the result, it shows the amount. */
 public record RowProofFile(Digest slot, ProvedRow proof) implements Evidence {
     public static final FileFormat<RowProofFile> FORMAT = new FileFormat<>("row-proof", 1, RowProofFile.class, false);
+
+    @Override
+    public void write(Path file) {
+        FORMAT.write(file, this);
+    }
 }

@@ -1,9 +1,12 @@
 package gavel.rehearsal.cluster;
 
+import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.keys.KeyCeremony;
+import gavel.node.net.Incoming;
+import gavel.node.net.SocketWatcher;
 import gavel.protocol.Cluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +17,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A few real validators on the loopback, all inside this JVM. It starts in a moment, and survives no fault. */
 public final class EmbeddedCluster implements AutoCloseable {
@@ -22,9 +27,16 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     public EmbeddedCluster(Path dir, int validators, int threshold)
             throws IOException, InterruptedException, ExecutionException {
+        this(dir, validators, threshold, UnaryOperator.identity(), _ -> true);
+    }
+
+    /** The same with a test's hand on each validator's host, and on which requests its API sees. */
+    public EmbeddedCluster(
+            Path dir, int validators, int threshold, UnaryOperator<Host> wrap, Predicate<Incoming> requests)
+            throws IOException, InterruptedException, ExecutionException {
         folder = ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback());
         for (NodeConfig config : holdCeremony(folder)) {
-            nodes.add(Node.start(config));
+            nodes.add(Node.start(config, wrap, (_, _) -> true, SocketWatcher.NONE, requests));
         }
     }
 

@@ -1,0 +1,128 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.trader.BidStore;
+import gavel.client.trader.Bids;
+import gavel.protocol.api.Reason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a postponement takes to the new auction, and what it names as left behind. */
+class CarryOverTest extends Market {
+    private static final String THREE = "lot;reserve;deposit\nnorth;1;500\nsouth;1;500\neast;1;500\n";
+
+    private int postponements;
+    private Path bids;
+
+    @AfterEach
+    void cancel() {
+        ok("exchange cancel %s --reason Done", auction().id());
+    }
+
+    @Test
+    void instructionsThatTheCloseOfTheCancelledListingRefusedAreTheLastWord() throws IOException {
+        bidOnTwo("outage");
+        for (String command : List.of("bid replace north 90", "bid withdraw east", "bid place south 70")) {
+            weather.withoutReceipts(() -> run(command));
+            BidStore.Sealed sealed = lastSealed();
+            storeRefusal(storeFile(storeFiles() + 1), sealed.slot(), Reason.CLOSED);
+        }
+        postpone(THREE);
+        assertThat(json("bid again").findValuesAsText("amount")).containsExactly("90.00", "70.00");
+    }
+
+    @Test
+    void anOldCopyDoesNotSkipAListingInWhichOnlyTheOtherBid() throws IOException {
+        bidOnTwo("skipped");
+        postpone(THREE);
+        Path old = copy();
+        ok("bid again");
+        ok("bid replace north 90");
+        ok("bid withdraw east");
+        postpone(THREE);
+        Ran ran = run("bid again --account %s", old);
+        assertThat(ran.err()).contains("on north", "old copy");
+        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(refused("bid send %s --account %s", bids, old)).contains("was changed before");
+        assertThat(json("bid list")).isEmpty();
+    }
+
+    @Test
+    void nothingIsCarriedOverOnTheFoldersWordAlone() throws IOException {
+        bidOnTwo("unasked");
+        postpone(THREE);
+        Ran ran = weather.withoutComparisons(() -> run("bid again"));
+        assertThat(ran.err()).contains("for the cancelled auction", "force it");
+        assertThat(ran.exit()).isEqualTo(Exit.UNAVAILABLE.code());
+        assertThat(withBids(Bids::stored)).isEmpty();
+    }
+
+    @Test
+    void theDaysFileBringsBackNothingThatWasTakenBack() throws IOException {
+        bidOnTwo("file");
+        ok("bid replace north 90");
+        ok("bid withdraw east");
+        postpone(THREE);
+        assertThat(refused("bid send %s", bids)).contains("row 2", "190.00 was changed before");
+        ok("bid again");
+        postpone(THREE);
+        ok("bid again");
+        assertThat(json("bid send %s", file("more", "lot,amount\nnorth,190\neast,180\nsouth,70\n"))
+                        .findValuesAsText("state"))
+                .containsExactly("replaced", "withdrawn", "acknowledged");
+        assertThat(refused("bid place east 180")).contains("then withdrawn");
+        assertThat(json("bid list").findValuesAsText("amount")).containsExactly("90.00", "70.00");
+    }
+
+    @Test
+    void aDroppedLotIsNamedAndStopsNoOther() throws IOException {
+        bidOnTwo("dropped");
+        postpone("lot;reserve;deposit\nnorth;1;500\n");
+        Ran ran = run("bid again");
+        assertThat(ran.out()).contains("190.00", "1 acknowledged");
+        assertThat(ran.err()).contains("Not placed again: 180.00 on east: dropped has no lot east");
+        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+    }
+
+    @Test
+    void aBidTypedInTheNewListingDecidesItsOwnLotOnly() throws IOException {
+        bidOnTwo("typed");
+        postpone(THREE);
+        ok("bid place north 90");
+        assertThat(run("bid again").err()).contains("Not placed again: 190.00 on north", "--further");
+        ok("bid again");
+        assertThat(json("bid list").findValuesAsText("amount")).containsExactly("90.00", "180.00");
+    }
+
+    @Test
+    void whatAnEarlierPostponementLeftBehindIsNamedAndCanBeHad() throws IOException {
+        bidOnTwo("behind");
+        Object first = auction().id();
+        postpone(THREE);
+        ok("bid place north 90");
+        postpone(THREE);
+        assertThat(run("bid again").err()).contains("180.00 on east", "--from " + first);
+        assertThat(json("bid list").findValuesAsText("amount")).containsExactly("90.00");
+        ok("bid again --from %s", first);
+        assertThat(json("bid list").findValuesAsText("amount")).containsExactly("90.00", "180.00");
+    }
+
+    private void bidOnTwo(String account) throws IOException {
+        enrol(account);
+        ok("exchange list %s --name %s --close +1h", file("lots", THREE), name);
+        bids = file(name, "lot,amount\nnorth,190\neast,180\n");
+        ok("bid send %s", bids);
+    }
+
+    private void postpone(String lots) throws IOException {
+        Instant close = Instant.now().plusSeconds(3600L * (1 + ++postponements));
+        ok(
+                "exchange postpone %s --name %s --close %s --reason %s",
+                file("lots", lots), name, close, "Fog" + postponements);
+    }
+}

@@ -1,0 +1,112 @@
+package gavel.cli;
+
+import gavel.core.Host;
+import gavel.core.Peer;
+import gavel.core.message.Message;
+import gavel.node.net.Incoming;
+import gavel.rehearsal.lies.ForwardingHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Faults between a {@link Market}'s traders and its validators, and the validators' clocks. None makes a test wait. */
+final class Weather {
+    private static final String ENTRIES = "/entries";
+    private static final String COMPARISONS = "/own-entries";
+
+    private volatile Predicate<Incoming> fails = _ -> false;
+    private volatile long aheadNs;
+    private Thread waiting;
+    /** A fault hits every trader, so it waits until the others are between commands. */
+    private final ReadWriteLock sky = new ReentrantReadWriteLock();
+
+    boolean lets(Incoming request) {
+        if (fails.test(request)) {
+            request.fail(500, "out of order", new byte[0]);
+            return false;
+        }
+        return true;
+    }
+
+    Host clock(Host real) {
+        return new ForwardingHost(real) {
+            @Override
+            public long wallNs() {
+                return host.wallNs() + aheadNs;
+            }
+
+            @Override
+            public void send(List<Peer> to, Message message) {
+                host.send(to, message);
+            }
+        };
+    }
+
+    /** Sets them ahead. From five minutes on, validators refuse the traders' signed questions. */
+    void advanceClocks(Duration time) {
+        aheadNs = time.toNanos();
+    }
+
+    /** For work that may run beside another thread's faults, and must meet none. */
+    <T> T calmly(Supplier<T> work) {
+        sky.readLock().lock();
+        try {
+            return work.get();
+        } finally {
+            sky.readLock().unlock();
+        }
+    }
+
+    /** Validators take no entry and list none. The caller gives up at once, as it would after half a minute. */
+    <T> T withoutQuorum(Supplier<T> work) {
+        return givingUp(List.of(ENTRIES, COMPARISONS), work);
+    }
+
+    /** They list the account's entries, and take none. */
+    <T> T withoutReceipts(Supplier<T> work) {
+        return givingUp(List.of(ENTRIES), work);
+    }
+
+    /** They take entries, and list none. */
+    <T> T withoutComparisons(Supplier<T> work) {
+        return failing(request -> request.address().contains(COMPARISONS), work);
+    }
+
+    private <T> T givingUp(List<String> routes, Supplier<T> work) {
+        Thread caller = Thread.currentThread();
+        return failing(
+                request -> {
+                    boolean lost = routes.stream().anyMatch(request.address()::contains);
+                    synchronized (this) {
+                        if (lost && waiting != null) {
+                            waiting.interrupt();
+                        }
+                    }
+                    return lost;
+                },
+                () -> {
+                    setWaiting(caller);
+                    return work.get();
+                });
+    }
+
+    private synchronized void setWaiting(Thread thread) {
+        waiting = thread;
+    }
+
+    private <T> T failing(Predicate<Incoming> which, Supplier<T> work) {
+        sky.writeLock().lock();
+        fails = which;
+        try {
+            return work.get();
+        } finally {
+            fails = _ -> false;
+            setWaiting(null);
+            var _ = Thread.interrupted();
+            sky.writeLock().unlock();
+        }
+    }
+}
