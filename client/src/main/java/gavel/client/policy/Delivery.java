@@ -399,21 +399,23 @@ public final class Delivery {
             }
         }
         busy = busy.with(validator);
-        goOn(!attempt.choosy && !routes.hasRoom(asked()), hintNs);
+        goOn(false, !attempt.choosy && !routes.hasRoom(asked()), hintNs);
     }
 
     private void moveOn(Attempt attempt) {
         flying.remove(attempt);
         tried = tried.with(attempt.route.validator);
-        goOn(tried.size() > 1 && routes.haveMostFailed(), 0);
+        goOn(refusers.has(attempt.route.validator), tried.size() > 1 && routes.haveMostFailed(), 0);
     }
 
     /** Nothing is sent while a request of the latest wave is still out with the timer on it. */
-    private void goOn(boolean afterPause, long hintNs) {
+    private void goOn(boolean wasRefused, boolean afterPause, long hintNs) {
         if (isOver() || flying.stream().anyMatch(other -> other.wave == waves)) {
             return;
         }
-        if (isInOutage() && turnedAway > 0) {
+        // A refusal says nothing of the outage, and no validator can give a second. Waiting after each would let liars
+        // use up the time.
+        if (isInOutage() && turnedAway > 0 && !wasRefused) {
             waitInOutage();
         } else if (afterPause) {
             pause(hintNs);

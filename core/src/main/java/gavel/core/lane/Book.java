@@ -38,7 +38,7 @@ final class Book {
         }
     }
 
-    /** A position in {@link #batches}, plus one, over the entry's index; or 0 while the slot is in no firm batch. */
+    /** A position in {@link #batches}, plus one, over the entry's index; negated while that batch is not firm, or else 0. */
     private static final int LOCATION = 0;
 
     private static final int ACCOUNT = 1;
@@ -115,10 +115,20 @@ final class Book {
                 : Math.max(0, depositCents - heldCents(account, change.original()));
     }
 
+    /** In a firm batch. */
     Optional<Location> locate(Digest slot) {
+        return locate(slot, 1);
+    }
+
+    /** In a certified batch that is not firm. */
+    Optional<Location> locateAhead(Digest slot) {
+        return locate(slot, -1);
+    }
+
+    private Optional<Location> locate(Digest slot, int sign) {
         int number = slots.find(slot);
-        long location = number == SlotTable.ABSENT ? 0 : slots.get(number, LOCATION);
-        if (location == 0) {
+        long location = number == SlotTable.ABSENT ? 0 : sign * slots.get(number, LOCATION);
+        if (location <= 0) {
             return Optional.empty();
         }
         BatchHeader header = batches.get((int) (location >>> Integer.SIZE) - 1);
@@ -127,12 +137,17 @@ final class Book {
 
     /** Counts a well-signed entry that is in a firm batch. */
     void file(Digest slot, int account, BatchHeader header, Entries entries, int index) {
-        place(count(slot, account, entries, index), header, index);
+        place(count(slot, account, entries, index), header, index, 1);
     }
 
     /** Notes that a slot which has been counted is in a firm batch. */
     void place(Digest slot, BatchHeader header, int index) {
-        place(slots.find(slot), header, index);
+        place(slots.find(slot), header, index, 1);
+    }
+
+    /** The same for a certified batch that is not firm. */
+    void placeAhead(Digest slot, BatchHeader header, int index) {
+        place(slots.find(slot), header, index, -1);
     }
 
     /** Counts a well-signed entry unless its slot has been, and returns the slot's number. */
@@ -236,12 +251,12 @@ final class Book {
         heldCents[account] += slots.get(number, DEPOSIT);
     }
 
-    private void place(int number, BatchHeader header, int index) {
-        if (slots.get(number, LOCATION) == 0) {
+    private void place(int number, BatchHeader header, int index, int sign) {
+        if (slots.get(number, LOCATION) <= 0) {
             if (batches.isEmpty() || !isSameBatch(batches.getLast(), header)) {
                 batches.add(header);
             }
-            slots.set(number, LOCATION, (long) batches.size() << Integer.SIZE | index);
+            slots.set(number, LOCATION, sign * ((long) batches.size() << Integer.SIZE | index));
         }
     }
 

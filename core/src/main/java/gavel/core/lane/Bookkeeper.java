@@ -59,10 +59,10 @@ final class Bookkeeper {
     /** Holds the deposits of a batch that is not firm. */
     void hold(CheckedBatch checked) {
         heldAhead.add(place(checked.batch().header()));
-        forEachEntry(
-                checked,
-                (i, account) ->
-                        book.hold(checked.slot(i), account, checked.batch().entries(), i));
+        forEachEntry(checked, (i, account) -> {
+            book.hold(checked.slot(i), account, checked.batch().entries(), i);
+            book.placeAhead(checked.slot(i), checked.batch().header(), i);
+        });
     }
 
     /** The same, and frees what the batch withdraws or replaces. */

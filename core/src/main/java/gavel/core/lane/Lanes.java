@@ -150,7 +150,7 @@ public final class Lanes {
             reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
             return;
         }
-        Request request = new Request(entries.count(), taken.get());
+        Request request = new Request(entries.count(), sender.connection(), taken.get());
         owner.admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
     }
 

@@ -56,7 +56,7 @@ final class Lookups {
     void ask(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
         Optional<Consumer<Answers>> holding =
                 wait.isPositive() ? hold(slots.size(), HELD_IN_ALL, sender, reply) : Optional.empty();
-        Request request = new Request(slots.size(), holding.orElse(reply));
+        Request request = new Request(slots.size(), sender.connection(), holding.orElse(reply));
         for (int i = 0; i < slots.size(); i++) {
             ask(slots.get(i), request.seat(i), holding.isPresent() ? wait : Duration.ZERO, Request.Seat::pending);
         }
@@ -95,7 +95,7 @@ final class Lookups {
 
     private void ask(Digest slot, Request.Seat seat, Duration wait, Consumer<Request.Seat> ifAbsent) {
         Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
-        if (!wait.isPositive() || locate(slot).isPresent() || firm.complete()) {
+        if (!wait.isPositive() || book.locate(slot).isPresent() || firm.complete()) {
             answer(question, wait.isPositive());
             return;
         }
@@ -127,7 +127,9 @@ final class Lookups {
 
     private Optional<LeafIndex.Location> locate(Digest slot) {
         long longAgoNs = self.host().monotonicNs() - FOR_THE_CUT.toNanos();
+        // Until the cut, a stalled lane's last batches have receipts though they are not firm.
         return book.locate(slot)
+                .or(() -> book.locateAhead(slot).filter(_ -> !replica.isCut()))
                 .flatMap(at -> replica.lane(at.lane())
                         .certified(at.batch())
                         .map(batch -> new LeafIndex.Location(batch, at.index(), longAgoNs)));

@@ -14,6 +14,7 @@ import gavel.wire.MerkleTree;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,6 +49,7 @@ final class Receipts {
         final Held batch;
         final long sinceNs;
         final List<Waiter> waiters = new ArrayList<>();
+        final BitSet awaited = new BitSet(0);
         final Map<Long, Ballot> ballots = new HashMap<>();
         final Map<Integer, Integer> ballotsOpened = new HashMap<>();
 
@@ -57,6 +59,9 @@ final class Receipts {
         /** Set for a batch of this boot's own lane. */
         @Nullable
         Own own;
+
+        /** Set while only questions about an old batch wait for it. */
+        OldQuestions.@Nullable Place old;
 
         long arrivedNs;
         long askAtNs;
@@ -81,6 +86,8 @@ final class Receipts {
     private static final long CUT_GRACE_NS = Duration.ofSeconds(8).toNanos();
 
     private static final int MOST_BATCHES = 8192;
+
+    /** For a whole batch, beyond which each entry still has one place. */
     private static final int WAITERS_PER_ENTRY = 8;
 
     /** An honest validator acks the aim, a record or two, the last instant, and the final stamp. */
@@ -96,6 +103,7 @@ final class Receipts {
     private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
     private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
     private final AckCounter counter;
+    private final OldQuestions oldQuestions = new OldQuestions();
     private final RecentAcks recent = new RecentAcks();
     private final Deque<Wait> ownWaits = new ArrayDeque<>();
     private final RunningMedian ownWaitNs = new RunningMedian();
@@ -128,15 +136,24 @@ final class Receipts {
         }
         Wait wait = waits.get(placeOf(batch));
         boolean isNew = wait == null;
-        if (wait == null && waits.size() < MOST_BATCHES) {
-            wait = open(batch, entry.arrivedNs());
+        boolean isOld = self.host().monotonicNs() - entry.arrivedNs() >= HOPELESS_NS;
+        if (wait == null) {
+            OldQuestions.Place place = isOld ? oldQuestions.enter(seat.request().connection()) : null;
+            if (isOld ? place != null : waits.size() - oldQuestions.count() < MOST_BATCHES) {
+                wait = open(batch, entry.arrivedNs());
+                wait.old = place;
+            }
+        } else if (!isOld) {
+            leaveOldQuestions(wait);
         }
-        if (wait == null || wait.waiters.size() >= WAITERS_PER_ENTRY * batch.weight()) {
+        if (wait == null
+                || (wait.awaited.get(entry.index()) && wait.waiters.size() >= WAITERS_PER_ENTRY * batch.weight())) {
             onMiss.accept(Miss.STALLED);
         } else if (!wait.batch.id().equals(batch.id())) {
             onMiss.accept(Miss.OVERDUE);
         } else {
             wait.waiters.add(new Waiter(entry.index(), seat, onMiss));
+            wait.awaited.set(entry.index());
             if (isNew) {
                 countHeard(wait);
             }
@@ -172,9 +189,13 @@ final class Receipts {
 
     /** Whether those that this process has not heard for a while, with a batch out, could be a quorum without it. */
     boolean isCutOff() {
-        long silenceNs = 2 * Math.max(usualNs(), FIRST_GUESS_NS + (ownWaitNs.isEmpty() ? 2 * syncNs : 0));
+        long ageNs = ownAgeNs();
+        // A certificate shows that a quorum did answer, and in a quiet auction it may then be silent until a heartbeat.
+        boolean answered = ageNs > 0 && isCertified(ownWaits.getFirst().batch);
+        long silenceNs =
+                (answered ? 4 : 2) * Math.max(usualNs(), FIRST_GUESS_NS + (ownWaitNs.isEmpty() ? 2 * syncNs : 0));
         return !self.liveness().hasQuorum()
-                || (ownAgeNs() >= silenceNs
+                || (ageNs >= silenceNs
                         && self.cluster().size() - self.liveness().heardWithin(silenceNs)
                                 >= self.cluster().quorum());
     }
@@ -208,7 +229,15 @@ final class Receipts {
 
     private void close(Wait wait) {
         if (waits.remove(placeOf(wait.batch), wait)) {
+            leaveOldQuestions(wait);
             waitsByOwner.computeIfPresent(wait.batch.lane().owner(), (_, count) -> count > 1 ? count - 1 : null);
+        }
+    }
+
+    private static void leaveOldQuestions(Wait wait) {
+        if (wait.old != null) {
+            wait.old.leave();
+            wait.old = null;
         }
     }
 
@@ -232,6 +261,14 @@ final class Receipts {
             ballot = new Ballot(
                     self.cluster(), self.shard(), header(wait, stampNs).digest());
             wait.ballots.put(stampNs, ballot);
+        }
+        // A quorum has acked, but not one stamp. The usual wait is no guide here, since an outage leaves it long.
+        long soonNs = self.host().monotonicNs() + FIRST_GUESS_NS / 2;
+        if (wait.asks == 0
+                && wait.ballots.size() > 1
+                && wait.acksTaken.size() >= self.cluster().quorum()
+                && wait.askAtNs - soonNs > 0) {
+            wait.askAtNs = soonNs;
         }
         if (ballot.offer(vote.validator(), vote)) {
             counter.add(ballot, wait.own != null, acks -> {
@@ -289,7 +326,8 @@ final class Receipts {
             if (!lasts) {
                 close(wait);
             } else if ((nowNs - wait.askAtNs >= 0 || (quiet && wait.asks == 0))
-                    && isWorthAsking(wait, nowNs - patienceNs)) {
+                    && isWorthAsking(wait, nowNs - patienceNs)
+                    && (wait.old == null || wait.old.takeTurn())) {
                 wait.askAtNs = nowNs + (usualNs() << Math.min(wait.asks++, 3));
                 wait.acksTaken.clear();
                 unacked.add(placeOf(wait.batch));
@@ -300,6 +338,7 @@ final class Receipts {
             miss.ifPresent(why -> {
                 List<Waiter> waiters = List.copyOf(wait.waiters);
                 wait.waiters.clear();
+                wait.awaited.clear();
                 waiters.forEach(waiter -> waiter.onMiss().accept(why));
             });
         }
@@ -327,8 +366,7 @@ final class Receipts {
             return Optional.of(Miss.STALLED);
         }
         // Near the close there is no time for both a wait and a batch, and only a certified batch is sure to be in.
-        boolean isLate =
-                !lane.isCertified(wait.batch.id()) && closeNs - self.host().wallNs() < patienceNs;
+        boolean isLate = !isCertified(wait.batch) && closeNs - self.host().wallNs() < patienceNs;
         return wait.own == null && !lane.isFirm(wait.batch.id()) && (isLate || nowNs - wait.arrivedNs >= patienceNs)
                 ? Optional.of(Miss.OVERDUE)
                 : Optional.empty();
@@ -337,7 +375,11 @@ final class Receipts {
     /** Every peer signs again what is asked for, so another's batch is not while this process's own lane is as slow. */
     private boolean isWorthAsking(Wait wait, long overdueNs) {
         return (endedNs.isEmpty() ? wait.own != null || overdueNs - wait.arrivedNs >= 0 : replica.isCut())
-                && replica.lane(wait.batch.lane()).isCertified(wait.batch.id());
+                && isCertified(wait.batch);
+    }
+
+    private boolean isCertified(Held batch) {
+        return replica.lane(batch.lane()).isCertified(batch.id());
     }
 
     long usualNs() {

@@ -36,12 +36,14 @@ public final class Request {
     private final List<CertifiedHeader> certificates = new ArrayList<>();
     private final List<Answers.Answer> answers;
     private final Consumer<Answers> reply;
+    private final long connection;
     private int unanswered;
     private Runnable notice = () -> {};
     private int notices;
     private long arrivedNs;
 
-    Request(int count, Consumer<Answers> reply) {
+    Request(int count, long connection, Consumer<Answers> reply) {
+        this.connection = connection;
         this.answers = new ArrayList<>(Collections.nCopies(count, PENDING));
         this.reply = reply;
         this.unanswered = count;
@@ -65,6 +67,10 @@ public final class Request {
             notices++;
             notice.run();
         }
+    }
+
+    long connection() {
+        return connection;
     }
 
     Seat seat(int index) {

@@ -18,6 +18,7 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -84,7 +85,7 @@ final class Voter {
     private final long closeNs;
     private final Consumer<Duration> wakeAfter;
     private final Map<LaneId, Progress> progress = new HashMap<>();
-    private final Map<Integer, Queue<LaneMessage.Height>> asked = new TreeMap<>();
+    private final Map<Integer, Deque<LaneMessage.Height>> asked = new TreeMap<>();
     private final List<LaneMessage.Height> unbacked = new ArrayList<>();
     private final Set<LaneId> ackedAfterCut = new HashSet<>();
 
@@ -110,9 +111,16 @@ final class Voter {
         of(lane).votesAgain = true;
     }
 
+    /** A peer's own lane goes first, since bidders wait for that, and what no longer fits is the last that it asked. */
     void ackAgain(int peer, List<LaneMessage.Height> wanted) {
-        Queue<LaneMessage.Height> queue = asked.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-        wanted.stream().limit(ASKS_WAITING_PER_PEER - queue.size()).forEach(queue::add);
+        Deque<LaneMessage.Height> queue = asked.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+        wanted.stream().filter(height -> height.lane().owner() != peer).forEach(queue::addLast);
+        wanted.reversed().stream()
+                .filter(height -> height.lane().owner() == peer)
+                .forEach(queue::addFirst);
+        while (queue.size() > ASKS_WAITING_PER_PEER) {
+            queue.removeLast();
+        }
     }
 
     /** The batches whose certificates the last decision lacked, and so could not vote further. */

@@ -79,7 +79,7 @@ class ChangesTest {
 
     private static Optional<Reason> admit(Allotment allotment, Entries entry) {
         EntryQueue.Arrival arrival = new EntryQueue.Arrival(
-                entry, entry.leaf(0), new Suspects.Source(1, 0, false), new Request(1, _ -> {}).seat(0), 0, false);
+                entry, entry.leaf(0), new Suspects.Source(1, 0, false), new Request(1, 1, _ -> {}).seat(0), 0, false);
         return allotment.admit(new EntryQueue.Sound(arrival, slot(entry), false), 0, 100_000);
     }
 

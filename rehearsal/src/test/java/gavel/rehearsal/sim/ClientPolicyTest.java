@@ -82,9 +82,10 @@ class ClientPolicyTest {
     }
 
     /** The refusers alone answer at once, so they look like the best validators when the outage ends. */
-    @Test
-    void sixThatRefuseFalselyCannotKeepTheBidsOfAnOutage() {
-        run(-4_000, it -> {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 5})
+    void sixThatRefuseFalselyCannotKeepTheBidsOfAnOutage(long seed) {
+        run(seed, -4_000, it -> {
             it.refusers.addAll(it.machines.subList(0, 6));
             it.at(-3_900, () -> {
                 var partition = it.network.obstruct(
@@ -135,7 +136,11 @@ class ClientPolicyTest {
     }
 
     private static Rush run(long fromMs, Consumer<Rush> faults) {
-        Rush rush = new Rush();
+        return run(1, fromMs, faults);
+    }
+
+    private static Rush run(long seed, long fromMs, Consumer<Rush> faults) {
+        Rush rush = new Rush(seed);
         faults.accept(rush);
         rush.run(fromMs);
         System.out.println(rush.table(fromMs));

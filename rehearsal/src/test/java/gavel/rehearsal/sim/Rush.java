@@ -82,7 +82,7 @@ final class Rush implements SimulatedClient.Front {
     /** What each packet costs a machine's network. */
     private long packetNs;
 
-    private final Dice dice = new Dice(1);
+    private final Dice dice;
     private final Keys keys;
     private final Sale sale;
     private final Trader trader;
@@ -93,7 +93,8 @@ final class Rush implements SimulatedClient.Front {
     private final List<Asked> asked = new ArrayList<>();
     private final List<Long> taken = new ArrayList<>();
 
-    Rush() {
+    Rush(long seed) {
+        dice = new Dice(seed);
         Size size = new Size(21, 14, 1);
         keys = Keys.of(size);
         network = new Network(agenda, weather(ONE_WAY_NS * 4 / 5), dice.fork());

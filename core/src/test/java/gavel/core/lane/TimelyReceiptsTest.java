@@ -1,0 +1,135 @@
+package gavel.core.lane;
+
+import static gavel.core.lane.Batches.AUCTION;
+import static gavel.core.lane.Batches.LANE;
+import static gavel.core.lane.Batches.after;
+import static gavel.core.lane.Batches.bid;
+import static gavel.core.lane.Batches.first;
+import static gavel.core.lane.Batches.stamp;
+import static gavel.core.lane.Batches.votes;
+import static gavel.core.lane.Bench.PEERS;
+import static gavel.core.lane.Bench.TICK_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.message.LaneMessage;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.LaneId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nothing but the lack of a quorum keeps a client from its receipt. */
+class TimelyReceiptsTest {
+    private final Bench bench = new Bench();
+    private final Entries bid = bid(1);
+
+    @Test
+    void splitAcksAreAskedForAgainAtOnceThoughThePeersAreStillHeard() {
+        bench.send(1, bid);
+        Batch own = certifyOwnBatch();
+        PEERS.forEach(peer -> bench.ack(own, 40 + peer, peer));
+
+        bench.run(60);
+        assertThat(bench.host.take(LaneMessage.AskAcks.class)).hasSize(1);
+    }
+
+    @Test
+    void peersWhoCertifiedABatchAreGivenUntilAHeartbeatBeforeTheClientIsSentAway() {
+        Reply reply = bench.send(1, bid);
+        Batch own = certifyOwnBatch();
+        bench.inEarshot = List.of();
+
+        bench.run(250);
+        bench.ack(own, 40, 2, 3, 4);
+        reply.assertReceipt(bid, 40);
+    }
+
+    @Test
+    void copiesOfOneEntryDoNotTakeThePlaceOfAnothersOnlyRequest() {
+        Entries other = bid(2);
+        Batch batch = first(Entries.concat(List.of(other, bid)));
+        bench.propose(batch);
+        IntStream.range(0, 1_000).forEach(connection -> bench.send(connection, other));
+        Reply reply = bench.send(1_000, bid);
+
+        bench.ack(batch, 5, 2, 3, 4);
+        reply.assertReceipt(bid, 5);
+    }
+
+    @Test
+    void theLastBatchOfAnOwnerThatDiedIsFoundByItsSlots() {
+        Batch last = first(bid);
+        bench.propose(last);
+        bench.certify(last, 20);
+        bench.run(5_000);
+
+        Reply reply = ask(1, List.of(bid));
+        bench.ack(last, 20, 2, 3, 4);
+        reply.assertReceipt(bid, 20);
+    }
+
+    @Test
+    void oneTradersOldReceiptsAreAskedForInPartsAndAnothersDoNotWaitForThem() {
+        List<Entries> old = fillALane(300);
+        bench.host.take(LaneMessage.AskAcks.class);
+
+        ask(1, old.subList(0, 299));
+        bench.run(20);
+        ask(2, List.of(old.getLast()));
+        bench.run(20);
+
+        assertThat(bench.host.take(LaneMessage.AskAcks.class).stream().flatMap(ask -> ask.batches().stream()))
+                .hasSizeLessThan(150)
+                .contains(new LaneMessage.Height(LANE, 300));
+    }
+
+    @Test
+    void aPeersOwnBatchIsAckedAgainBeforeTheOldOnesThatItAskedFor() {
+        LaneId other = new LaneId(3, 1);
+        bench.makeFirm(first(other, bid(2)), 5);
+        bench.makeFirm(first(bid), 6);
+
+        bench.lanes.onMessage(
+                2, new LaneMessage.AskAcks(AUCTION, Collections.nCopies(600, new LaneMessage.Height(other, 1))));
+        assertThat(bench.hear(2, new LaneMessage.AskAcks(AUCTION, List.of(new LaneMessage.Height(LANE, 1)))))
+                .contains("ack 2.1#1 at 6");
+    }
+
+    private Batch certifyOwnBatch() {
+        bench.run(TICK_MS);
+        Batch own = bench.ownBatches().getFirst();
+        PEERS.forEach(peer -> bench.deliver(votes(peer, own, 40)));
+        return own;
+    }
+
+    private Reply ask(long connection, List<Entries> entries) {
+        Reply reply = new Reply();
+        bench.lanes.receipts(
+                entries.stream().map(Batches::slot).toList(),
+                Duration.ZERO,
+                new Sender(connection, true, () -> {}),
+                reply.answers::add);
+        return reply;
+    }
+
+    /** One bid in each firm batch. */
+    private List<Entries> fillALane(int batches) {
+        List<Entries> bids = new ArrayList<>(List.of(bid));
+        Batch top = first(bid);
+        for (int number = 1; number <= batches + 1; number++) {
+            bench.deliver(2, top);
+            for (int peer : PEERS) {
+                bench.deliver(votes(peer, top, number));
+            }
+            bench.run(10);
+            bids.add(bid(0));
+            top = after(top, bids.getLast(), stamp(top, number));
+        }
+        bench.run(2_000);
+        return bids.subList(0, batches);
+    }
+}
