@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.client.sheet.Report;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.FileFormat;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +37,7 @@ public final class TableOptions {
         }
         try {
             // Now, and not once the command has acted.
+            FileFormat.checkReplaceable(out, "table");
             for (Path name : List.of(out, DurableFiles.replaced(out))) {
                 if (name.toString().matches("(?i).*\\.(xl[st][xmb]?|f?ods|ots|numbers)")) {
                     throw new ParameterException(

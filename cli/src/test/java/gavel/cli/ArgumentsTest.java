@@ -1,12 +1,17 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.file.FileFormat;
+import gavel.protocol.file.KeyFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the command line does with its words before it needs a cluster. */
 class ArgumentsTest {
+    public record Note(String text) {}
+
     @TempDir
     Path folder;
 
@@ -46,6 +53,23 @@ class ArgumentsTest {
         assertThat(preview(pipe)).isEqualTo(2);
         assertThat(said.toString()).contains("not an ordinary file");
         assertThat(Files.isRegularFile(pipe)).isFalse();
+    }
+
+    @Test
+    void neitherATableNorAnotherKindOfFileReplacesAKey() throws IOException {
+        Path key = folder.resolve("exchange.key");
+        KeyFile.write(key, SigningKey.generate(new SecureRandom()));
+        byte[] before = Files.readAllBytes(key);
+
+        assertThat(preview(key)).isEqualTo(2);
+        assertThat(said.toString()).contains("is a gavel-key file");
+        FileFormat<Note> notes = new FileFormat<>("note", 1, Note.class, false);
+        assertThatThrownBy(() -> notes.write(key, new Note("a"))).hasMessageContaining("is a gavel-key file");
+        assertThat(key).hasBinaryContent(before);
+
+        notes.write(folder.resolve("note"), new Note("a"));
+        notes.write(folder.resolve("note"), new Note("b"));
+        assertThat(notes.read(folder.resolve("note"))).isEqualTo(new Note("b"));
     }
 
     @Test

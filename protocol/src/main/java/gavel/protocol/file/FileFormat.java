@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A kind of JSON file: one record, with {@code "format": "gavel-NAME"} and {@code "version"} in front.
@@ -19,6 +21,8 @@ import java.util.function.Supplier;
 public record FileFormat<T>(String name, int version, Class<T> type, boolean secret) {
     private static final int MAX_BYTES = 64 << 20;
     private static final String PREFIX = "gavel-";
+    private static final Pattern HEAD = Pattern.compile("\\{\\s*\"format\"\\s*:\\s*\"" + PREFIX + "([a-z-]+)\"");
+    private static final int HEAD_BYTES = 128;
 
     public byte[] encode(T value) {
         ObjectNode tree =
@@ -59,7 +63,24 @@ public record FileFormat<T>(String name, int version, Class<T> type, boolean sec
         if (secret) {
             DurableFiles.createSecret(file, encode(value));
         } else {
+            checkReplaceable(file, name);
             DurableFiles.write(file, encode(value));
+        }
+    }
+
+    /** Throws if writing a {@code kind} there would destroy one of Gavel's files of another kind, such as a key. */
+    public static void checkReplaceable(Path file, String kind) {
+        if (!Files.isRegularFile(file)) {
+            return;
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            Matcher head = HEAD.matcher(new String(in.readNBytes(HEAD_BYTES), StandardCharsets.UTF_8));
+            if (head.find() && !head.group(1).equals(kind)) {
+                throw new IllegalArgumentException(
+                        "%s is a %s%s file, which a %s must not replace".formatted(file, PREFIX, head.group(1), kind));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
