@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -52,7 +53,7 @@ final class Inquiry<T> {
     private final Links links;
     private final int overlap;
     private final Call call;
-    private final Function<Reply, T> read;
+    private final BiFunction<Integer, Reply, T> read;
     private final CompletableFuture<List<T>> result = new CompletableFuture<>();
     private Function<T, ?> claim = _ -> true;
     private Optional<Predicate<T>> isProof = Optional.empty();
@@ -84,6 +85,11 @@ final class Inquiry<T> {
 
     /** @param read runs off the loop, and throws IllegalArgumentException at a reply that does not verify */
     Inquiry(Client client, int shard, Call call, Function<Reply, T> read) {
+        this(client, shard, call, (_, reply) -> read.apply(reply));
+    }
+
+    /** The same for a {@code read} that needs to know who answered. */
+    Inquiry(Client client, int shard, Call call, BiFunction<Integer, Reply, T> read) {
         this.client = client;
         this.links = client.links(shard);
         this.overlap = client.cluster().overlap();
@@ -222,7 +228,7 @@ final class Inquiry<T> {
                 }
             };
         }
-        T answer = read.apply(reply);
+        T answer = read.apply(validator, reply);
         if (isProof.filter(proof -> proof.test(answer)).isPresent()) {
             return () -> result.complete(List.of(answer));
         }

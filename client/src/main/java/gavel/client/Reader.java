@@ -69,13 +69,15 @@ public final class Reader {
         return client.call(validator, shard, Call.get(Urls.STATUS)).thenApply(reply -> reply.as(Status.class));
     }
 
-    /** The word of the first process of the shard that says it can give receipts. It fails if none does. */
-    public CompletableFuture<Status> readyStatus(int shard) {
-        return inquire(shard, Call.get(Urls.STATUS), reply -> {
-                    Status status = reply.as(Status.class);
-                    return verified(status, status.ready());
-                })
-                .proven();
+    /** 2q - n validators whose processes in the shard say that they can give receipts. It fails if there are fewer. */
+    CompletableFuture<List<Integer>> readyValidators(int shard) {
+        return new Inquiry<Integer>(
+                        client,
+                        shard,
+                        Call.get(Urls.STATUS),
+                        (validator, reply) ->
+                                verified(validator, reply.as(Status.class).ready()))
+                .agreed(_ -> true);
     }
 
     /** The time by the validators' clocks: the middle one of 2q - n. It is a guide, and nothing proves it. */

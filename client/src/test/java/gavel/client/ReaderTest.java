@@ -11,6 +11,7 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.api.Replies;
+import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.SlotFate;
@@ -46,6 +47,28 @@ class ReaderTest extends OnScriptedCluster {
     void liarsWhoAgreeAreOutvoted() {
         lieFirst(asked -> asked.reply(info(Stage.SETTLED)), asked -> asked.reply(TRUE));
         assertThat(reader.auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
+    }
+
+    @Test
+    void liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks() {
+        QuorumWatch watch = new QuorumWatch(reader, 0);
+        servers.script = asked -> asked.reply(status(true));
+        int first = watch.look().join();
+        List<Integer> liars = List.of(first, watch.look().join(), watch.look().join());
+        assertThat(liars).hasSize(ScriptedCluster.LIARS);
+
+        servers.script = asked -> asked.reply(status(liars.contains(asked.validator())));
+        assertThat(IntStream.rangeClosed(0, ScriptedCluster.LIARS)
+                        .mapToObj(_ -> watch.look()
+                                .handle((_, failure) -> failure != null)
+                                .join()))
+                .contains(true)
+                .isSorted();
+    }
+
+    /** Each claims to be validator 1. */
+    private Status status(boolean ready) {
+        return new Status(servers.cluster.id(), 1, 0, 0, ready, List.of(), 0, 0);
     }
 
     @Test

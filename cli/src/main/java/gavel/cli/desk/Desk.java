@@ -3,6 +3,7 @@ package gavel.cli.desk;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.QuorumWatch;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.trader.BidName;
@@ -70,6 +71,7 @@ final class Desk {
 
     private final Client client;
     private final Trader trader;
+    private final QuorumWatch watch;
     /** As last heard, so that listing or placing bids does not first ask 2q - n validators for the stage. */
     private final Map<Digest, AuctionInfo> known = new ConcurrentHashMap<>();
 
@@ -79,6 +81,7 @@ final class Desk {
     Desk(Client client, Trader trader) {
         this.client = client;
         this.trader = trader;
+        this.watch = new QuorumWatch(client.reader(), client.cluster().shardOf(trader.name()));
         trader.warmUp();
     }
 
@@ -104,7 +107,7 @@ final class Desk {
     }
 
     Pulse pulse(String auctionName) {
-        return Pulse.take(client.reader(), client.cluster().shardOf(trader.name()), auctionName);
+        return Pulse.take(client.reader(), watch, client.cluster().shardOf(trader.name()), auctionName);
     }
 
     /** Where a receipt may still be had. None while bids are being placed, which would then all go twice. */
