@@ -7,7 +7,6 @@ import gavel.core.lane.FirmLanes;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Bidders;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.tally.HashedPages;
 import gavel.protocol.tally.Paging;
@@ -144,8 +143,7 @@ final class Revealing {
         self.closeTimes().reach(auction.listing(), Step.BATCHES);
         Register usable = forgetRestamped(taken);
         List<CheckedBatch> batches = takeUnfiled();
-        Bidders bidders = auction.bidders();
-        work(() -> new Paging(new Standings(usable.add(batches), bidders, self.shard())), this::hash);
+        work(() -> new Paging(new Standings(usable.add(batches), auction, self.shard())), this::hash);
     }
 
     /** In short jobs that yield to the opening, whose steps wait on one another, until only this is left. */

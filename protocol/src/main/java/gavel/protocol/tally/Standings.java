@@ -3,9 +3,11 @@ package gavel.protocol.tally;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -14,7 +16,8 @@ import java.util.stream.IntStream;
  *
  * <ul>
  *   <li>A slot counts once: at its earliest well-signed copy, or at its earliest copy if none is well signed.
- *   <li>Each well-signed bid takes its deposit from what its account has left, or is unfunded.
+ *   <li>Each well-signed bid takes its deposit from what its account has left, or is unfunded. One that a later
+ *       change overrides may {@link LeastDeposits take less}, unless a release before 3.0.0 listed the auction.
  *   <li>Of an account's changes that name one slot, the highest revision stands, and of equal ones the first. The
  *       named bid may rank earlier or later, or be missing.
  *   <li>A replacement is judged with the deposit freed that it would take the place of. If it is unfunded, it has
@@ -30,6 +33,7 @@ public final class Standings {
 
     private final Register register;
     private final Bidders bidders;
+    private final boolean takesLeast;
     private final int shard;
     private final int[] accountsByKey;
 
@@ -40,10 +44,12 @@ public final class Standings {
      * Applies the rules.
      *
      * @param cut every batch in the shard's cut. From now on it belongs to this object.
+     * @param auction from its close entry on, when nothing that is read here changes any more
      */
-    public Standings(Register cut, Bidders bidders, int shard) {
+    public Standings(Register cut, Auction auction, int shard) {
         this.register = cut;
-        this.bidders = bidders;
+        this.bidders = auction.bidders();
+        this.takesLeast = auction.listedSinceUpgrade();
         this.shard = shard;
         this.accountsByKey = IntStream.range(0, cut.keyCount())
                 .map(key -> account(cut.keyWithNumber(key)))
@@ -55,9 +61,9 @@ public final class Standings {
         for (int key = 0; key < accountsByKey.length; key++) {
             funds.open(key);
         }
-        funds.judge(cut.changes()
+        funds.judge(funds.inRankOrder(cut.changes()
                 .filter(slot -> !funds.judgedKeys.get(cut.key(slot)))
-                .toArray());
+                .toArray()));
         funds.overrideEarlierRevisions();
     }
 
@@ -102,6 +108,9 @@ public final class Standings {
         private final BitSet changes = new BitSet();
         private final BitSet withdrawn = new BitSet();
 
+        /** What the slots of the key that is being judged take, where that is less than their deposits. */
+        private Map<Integer, Long> lowered = Map.of();
+
         /** Judges all of a key's slots, unless it is that of an account whose funds cover them. */
         void open(int key) {
             if (accountsByKey[key] == NOBODY) {
@@ -114,14 +123,22 @@ public final class Standings {
             leftCents[key] = bidders.fundsCents(accountsByKey[key]);
             if (register.totalDepositsCents(key) > leftCents[key]) {
                 judgedKeys.set(key);
-                judge(register.slotsOfKey(key));
+                int[] slots = inRankOrder(register.slotsOfKey(key));
+                lowered = takesLeast ? LeastDeposits.of(register, slots) : Map.of();
+                judge(slots);
+                lowered = Map.of();
             }
         }
 
-        void judge(int[] some) {
+        /** Those that are well signed. */
+        int[] inRankOrder(int[] some) {
             int[] slots =
                     Arrays.stream(some).filter(Standings.this::isWellSigned).toArray();
             register.copies().sort(slots, 0, slots.length);
+            return slots;
+        }
+
+        void judge(int[] slots) {
             // A slot holds no deposit until its turn.
             for (int slot : slots) {
                 set(slot, Standing.VOID);
@@ -136,11 +153,16 @@ public final class Standings {
             if (withdrawn.get(slot)) {
                 return Standing.WITHDRAWN;
             }
-            if (register.depositCents(slot) > leftCents[key] + freedCents) {
+            if (takenCents(slot) > leftCents[key] + freedCents) {
                 return Standing.UNFUNDED;
             }
-            leftCents[key] -= register.depositCents(slot);
+            leftCents[key] -= takenCents(slot);
             return Standing.FUNDED;
+        }
+
+        private long takenCents(int slot) {
+            Long cents = lowered.get(slot);
+            return cents == null ? register.depositCents(slot) : cents;
         }
 
         private Standing judgeChange(int slot) {
@@ -153,7 +175,7 @@ public final class Standings {
             int original = register.find(register.change(slot).original());
             int old = rival != SlotTable.ABSENT ? rival : original;
             boolean ownBid = isBidOf(key, old);
-            long freedCents = ownBid && standing(old) == Standing.FUNDED ? register.depositCents(old) : 0;
+            long freedCents = ownBid && standing(old) == Standing.FUNDED ? takenCents(old) : 0;
             Standing standing;
             if (register.isWithdrawal(slot)) {
                 standing = isBidOf(key, original) ? Standing.APPLIED : Standing.VOID;

@@ -16,6 +16,7 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -64,6 +65,10 @@ final class MadeUpDay {
 
     /** Accounts numbered from {@code funds.length} on are not enrolled. */
     MadeUpDay(int shards, int lots, long[] funds) {
+        this(shards, lots, funds, true);
+    }
+
+    MadeUpDay(int shards, int lots, long[] funds, boolean listedSinceUpgrade) {
         SplittableRandom random = new SplittableRandom(1);
         List<SigningKey> keys =
                 Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
@@ -100,7 +105,8 @@ final class MadeUpDay {
                                                 new Instruction.Transfer(name(account), new Money(funds[account])))
                                         .toList()),
                         new Instruction.ListAuction(listing, Collections.nCopies(lots, reserve)))
-                .forEach(instruction -> ledger.apply(List.of(Order.sign(cluster, keys.getFirst(), 1, instruction))));
+                .map(instruction -> Order.sign(cluster, keys.getFirst(), 1, instruction))
+                .forEach(order -> ledger.apply(List.of(listedSinceUpgrade ? order : new Command.OrderV1(order))));
         auction = ledger.auction(listing.id(cluster)).orElseThrow();
     }
 
@@ -161,7 +167,7 @@ final class MadeUpDay {
             register.add(List.of(checked.stamped(checked.batch().stampNs() + Math.max(0, random.nextInt(-9, 9)))));
         }
         register.add(cut.batches());
-        Paging paging = new Paging(new Standings(register, auction.bidders(), shard));
+        Paging paging = new Paging(new Standings(register, auction, shard));
         return new Revealed(
                 auction.id(),
                 IntStream.range(0, parts)

@@ -9,8 +9,10 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,14 +20,17 @@ import java.util.stream.Collectors;
 /** The rules written for reading, not speed. It knows nothing of shards, and recounts the deposits at every step. */
 final class NaiveRules {
     private final long[] funds;
+    private final boolean listedSinceUpgrade;
     private final List<Ranked> counted;
+    private final Map<Entry, Long> taken = new HashMap<>();
 
     /** The withdrawals and replacements that took effect, and the bids that were let in. */
     private final List<Entry> effective = new ArrayList<>();
 
     private final Set<Entry> unfunded = new HashSet<>();
 
-    NaiveRules(List<Ranked> cut, long[] funds) {
+    NaiveRules(List<Ranked> cut, long[] funds, boolean listedSinceUpgrade) {
+        this.listedSinceUpgrade = listedSinceUpgrade;
         this.funds = funds;
         this.counted = cut.stream()
                 .collect(Collectors.groupingBy(copy -> copy.entry().slot()))
@@ -37,7 +42,10 @@ final class NaiveRules {
                                 .thenComparing(Ranked::rank)))
                 .sorted(Comparator.comparing(Ranked::rank))
                 .toList();
-        counted.stream().map(Ranked::entry).filter(this::wellSigned).forEach(this::apply);
+        List<Entry> walk =
+                counted.stream().map(Ranked::entry).filter(this::wellSigned).toList();
+        walk.reversed().forEach(entry -> taken.put(entry, takes(entry)));
+        walk.forEach(this::apply);
     }
 
     List<RevealedRow> rows(int lot, long reserve) {
@@ -67,6 +75,16 @@ final class NaiveRules {
                 status);
     }
 
+    /** Only the entries of a later rank are in {@link #taken} so far. */
+    private long takes(Entry entry) {
+        return taken.keySet().stream()
+                .filter(later -> listedSinceUpgrade && later.account() == entry.account())
+                .filter(later -> later.replaces().equals(Optional.of(entry.slot()))
+                        || (areRivals(entry, later) && later.revision() > entry.revision()))
+                .mapToLong(taken::get)
+                .reduce(entry.deposit(), Math::min);
+    }
+
     private void apply(Entry entry) {
         if (effective.stream().anyMatch(other -> areRivals(entry, other) && other.revision() >= entry.revision())) {
             return;
@@ -76,7 +94,7 @@ final class NaiveRules {
                 .filter(other -> other.account() == entry.account()
                         && !named(other.account(), other.slot())
                         && !isOverridden(other))
-                .mapToLong(Entry::deposit)
+                .mapToLong(taken::get)
                 .sum();
         if (held > funds[entry.account()]) {
             effective.removeLast();

@@ -18,10 +18,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RulesTest {
     private static final long[] FUNDS = {100, 10, 40, 25, 400, 3000};
@@ -32,9 +33,9 @@ class RulesTest {
     private final SplittableRandom random = new SplittableRandom(5);
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void randomDaysReadAsTheNaiveModelSays(int shards) {
-        MadeUpDay day = new MadeUpDay(shards, LOTS, FUNDS);
+    @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+    void randomDaysReadAsTheNaiveModelSays(int shards, boolean listedSinceUpgrade) {
+        MadeUpDay day = new MadeUpDay(shards, LOTS, FUNDS, listedSinceUpgrade);
         Set<Status> seen = EnumSet.noneOf(Status.class);
         for (int seed = 0; seed < 400; seed++) {
             SplittableRandom dice = new SplittableRandom(seed);
@@ -53,7 +54,8 @@ class RulesTest {
                     day.auction.listing(),
                     reserves,
                     revealed.stream().map(Revealed::tally).toList());
-            NaiveRules model = new NaiveRules(ranked, FUNDS);
+            NaiveRules model = new NaiveRules(ranked, FUNDS, listedSinceUpgrade);
+            long[] leftCents = FUNDS.clone();
             for (int lot = 0; lot < LOTS; lot++) {
                 List<RevealedRow> rows =
                         RevealedRow.all(lot(result, lot), pages(revealed, lot)).orElseThrow();
@@ -65,9 +67,50 @@ class RulesTest {
                                         row.slot(), row.account(), row.amount().orElseThrow(), row.rank()))
                                 .findAny());
                 rows.forEach(row -> seen.add(row.status()));
+                for (int account = 0; account < FUNDS.length; account++) {
+                    leftCents[account] -= standingCents(rows, account);
+                }
             }
+            assertThat(LongStream.of(leftCents)).as("seed %d", seed).allMatch(cents -> cents >= 0);
         }
         assertThat(seen).containsExactly(Status.values());
+    }
+
+    @Test
+    void aWithdrawnBidTakesNothingFromOneThatStandsUnlessAnEarlierReleaseListedTheAuction() {
+        Entry gone = bid(0, 60, 10);
+        List<Entry> cut = List.of(gone, bid(0, 60, 20), revised(1, withdrawal(0, gone)));
+        assertThat(statuses(DAY, cut)).containsExactly(Status.WITHDRAWN, Status.WON, Status.APPLIED);
+        assertThat(statuses(new MadeUpDay(1, LOTS, FUNDS, false), cut))
+                .containsExactly(Status.WITHDRAWN, Status.UNFUNDED, Status.APPLIED);
+    }
+
+    @Test
+    void nothingIsUnfundedInAnyOrderIfTheLastWordsFitTheFunds() {
+        Entry gone = bid(0, 100, 30);
+        Entry lowered = bid(0, 90, 29);
+        Entry last = revised(2, replacement(lowered, 40, 5));
+        List<Entry> sealed = List.of(
+                gone,
+                revised(1, withdrawal(0, gone)),
+                lowered,
+                revised(1, replacement(lowered, 100, 15)),
+                last,
+                bid(0, 60, 1));
+        assertThat(arrivals(sealed).filter(cut -> cut.size() == sealed.size()).toList())
+                .hasSize(720)
+                .allSatisfy(cut -> {
+                    List<Status> statuses = statuses(DAY, cut);
+                    assertThat(statuses).doesNotContain(Status.UNFUNDED);
+                    assertThat(statuses.get(cut.indexOf(last))).isEqualTo(Status.WON);
+                });
+    }
+
+    @Test
+    void aBidKeepsItsPlaceInTheFundsThoughItsUnfundedReplacementComesLast() {
+        Entry old = bid(0, 50, 9);
+        assertThat(statuses(old, bid(0, 50, 1), bid(0, 50, 2), revised(1, replacement(old, 100, 8))))
+                .containsExactly(Status.WON, Status.LOST, Status.UNFUNDED, Status.UNFUNDED);
     }
 
     @Test
@@ -145,7 +188,7 @@ class RulesTest {
         Register register = new Register(LOTS, 7).add(List.of(first, alone(twin, 2, 30)));
         register.add(List.of(first, alone(twin, 2, 10)));
 
-        HashedPages pages = new Paging(new Standings(register, DAY.auction.bidders(), 0)).hash(0, 1);
+        HashedPages pages = new Paging(new Standings(register, DAY.auction, 0)).hash(0, 1);
         Tally tally = new Revealed(DAY.auction.id(), List.of(pages.open(_ -> new long[] {50}))).tally();
         assertThat(tally.rows(0)).isEqualTo(2);
         assertThat(tally.best(0).orElseThrow().slot()).isEqualTo(twin.slot());
@@ -298,7 +341,19 @@ class RulesTest {
     }
 
     private List<Status> statuses(Entry... inRankOrder) {
-        Revealed revealed = reveal(List.of(inRankOrder));
+        return statuses(DAY, List.of(inRankOrder));
+    }
+
+    private static long standingCents(List<RevealedRow> rows, int account) {
+        Set<Status> standing = EnumSet.of(Status.WON, Status.LOST, Status.OVER_DEPOSIT, Status.UNOPENABLE);
+        return rows.stream()
+                .filter(row -> row.account().equals(MadeUpDay.name(account)) && standing.contains(row.status()))
+                .mapToLong(row -> row.deposit().cents())
+                .sum();
+    }
+
+    private List<Status> statuses(MadeUpDay day, List<Entry> inRankOrder) {
+        Revealed revealed = day.reveal(0, day.cut(0, inRankOrder, 1, 3, random, _ -> {}), 2);
         return revealed.page(0).rows(result(revealed).lots().getFirst()).stream()
                 .map(RevealedRow::status)
                 .toList();

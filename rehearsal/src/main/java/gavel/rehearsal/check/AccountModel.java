@@ -4,6 +4,7 @@ import gavel.rehearsal.record.RevealedRow.Status;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.BidRow.Flaw;
 import gavel.rehearsal.workload.BidRow.Kind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ final class AccountModel {
     /** By original row: the earliest well-signed bid, be it the original or a replacement. */
     private final Map<Integer, Integer> earliestBid = new HashMap<>();
 
+    /** By row: its deposit, or the least of those of the higher revisions that rank after it. */
+    private final Map<Integer, Long> taken = new HashMap<>();
+
     private long left;
 
     AccountModel(long funds, List<BidRow> inOrder) {
@@ -26,6 +30,20 @@ final class AccountModel {
         inOrder.stream()
                 .filter(bid -> bid.flaw() != Flaw.BAD_SIGNATURE && bid.kind() != Kind.WITHDRAW)
                 .forEach(bid -> earliestBid.merge(bid.original(), bid.row(), Math::min));
+        Map<Integer, List<BidRow>> later = new HashMap<>();
+        for (BidRow bid : inOrder.reversed()) {
+            if (bid.flaw() != Flaw.BAD_SIGNATURE) {
+                List<BidRow> family = later.computeIfAbsent(bid.original(), _ -> new ArrayList<>());
+                family.add(bid);
+                taken.put(
+                        bid.row(),
+                        family.stream()
+                                .filter(other -> other.row() >= bid.row())
+                                .mapToLong(BidRow::deposit)
+                                .min()
+                                .orElseThrow());
+            }
+        }
         inOrder.forEach(bid -> statuses.put(bid.row(), judge(bid)));
     }
 
@@ -35,6 +53,10 @@ final class AccountModel {
             return bid.kind() == Kind.WITHDRAW ? Status.VOID : Status.WITHDRAWN;
         }
         return Objects.requireNonNull(statuses.get(bid.row()));
+    }
+
+    private long taken(BidRow bid) {
+        return Objects.requireNonNull(taken.get(bid.row()));
     }
 
     private boolean isOverridden(BidRow bid) {
@@ -49,11 +71,11 @@ final class AccountModel {
             return Status.VOID;
         }
         BidRow old = standing.get(bid.original());
-        long available = left + (old == null ? 0 : old.deposit());
-        if (bid.deposit() > available) {
+        long available = left + (old == null ? 0 : taken(old));
+        if (taken(bid) > available) {
             return Status.UNFUNDED;
         }
-        left = available - bid.deposit();
+        left = available - taken(bid);
         standing.put(bid.original(), bid);
         if (bid.kind() == Kind.WITHDRAW) {
             return earliestBid.getOrDefault(bid.original(), bid.row()) < bid.row() ? Status.APPLIED : Status.VOID;

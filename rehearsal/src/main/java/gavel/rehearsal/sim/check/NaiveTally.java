@@ -29,6 +29,7 @@ final class NaiveTally {
     private final Books.Admitted admitted;
     private final Map<Digest, Copy> counted = new LinkedHashMap<>();
     private final Map<Digest, Status> statuses = new HashMap<>();
+    private final Map<Digest, Long> taken = new HashMap<>();
 
     /** The replacements and withdrawals that took effect, if only until a higher revision did. */
     private final List<Bid> changes = new ArrayList<>();
@@ -43,6 +44,10 @@ final class NaiveTally {
                 .sorted(Comparator.comparing((Copy copy) -> !isWellSigned(copy.bid()))
                         .thenComparing(Copy::rank))
                 .forEach(copy -> counted.putIfAbsent(copy.bid().slot(), copy));
+        List.copyOf(counted.values()).reversed().stream()
+                .map(Copy::bid)
+                .filter(this::isWellSigned)
+                .forEach(bid -> taken.put(bid.slot(), takes(bid)));
         counted.values().forEach(copy -> judge(copy.bid()));
         for (int lot = 0; lot < sale.reserves().size(); lot++) {
             lots.add(decide(sale, lot));
@@ -64,6 +69,24 @@ final class NaiveTally {
         return rows.stream().filter(row -> row.rank().shard() == shard).toList();
     }
 
+    /** Its deposit, or what a later change that overrides it takes. Only later entries are in {@link #taken} so far. */
+    private long takes(Bid bid) {
+        return counted.values().stream()
+                .map(Copy::bid)
+                .filter(later -> taken.containsKey(later.slot()) && displaces(later, bid))
+                .mapToLong(this::taken)
+                .reduce(bid.entry().depositCents(0), Math::min);
+    }
+
+    private long taken(Bid bid) {
+        return Objects.requireNonNull(taken.get(bid.slot()));
+    }
+
+    private boolean displaces(Bid change, Bid other) {
+        return account(other).equals(account(change))
+                && (overrides(change, other) || change.entry().replaces(0).equals(Optional.of(other.slot())));
+    }
+
     private void judge(Bid bid) {
         Digest slot = bid.slot();
         if (!isWellSigned(bid)) {
@@ -77,9 +100,7 @@ final class NaiveTally {
         }
         List<Bid> displaced = counted.values().stream()
                 .map(Copy::bid)
-                .filter(other -> isWellSigned(other) && account(other).equals(account))
-                .filter(other ->
-                        overrides(bid, other) || bid.entry().replaces(0).equals(Optional.of(other.slot())))
+                .filter(other -> isWellSigned(other) && displaces(bid, other))
                 .toList();
         List<Digest> freed = displaced.stream()
                 .filter(other -> !other.entry().isWithdrawal(0))
@@ -88,8 +109,7 @@ final class NaiveTally {
         if (bid.entry().isWithdrawal(0)) {
             statuses.put(slot, freed.isEmpty() ? Status.VOID : Status.APPLIED);
         } else if (!statuses.containsKey(slot)) {
-            if (heldBesides(account, freed) + bid.entry().depositCents(0)
-                    > admitted.funds().getOrDefault(account, 0L)) {
+            if (heldBesides(account, freed) + taken(bid) > admitted.funds().getOrDefault(account, 0L)) {
                 statuses.put(slot, Status.UNFUNDED);
                 return;
             }
@@ -131,7 +151,7 @@ final class NaiveTally {
             if ((status == Status.LOST || status == Status.OVER_DEPOSIT || status == Status.UNOPENABLE)
                     && !freed.contains(slot.getKey())
                     && account(bid).equals(account)) {
-                cents += bid.entry().depositCents(0);
+                cents += taken(bid);
             }
         }
         return cents;
