@@ -35,6 +35,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcksTest {
     private final Bench bench = new Bench();
@@ -65,6 +66,26 @@ class AcksTest {
                 .contains(new LaneMessage.AskCertificates(AUCTION, List.of(new LaneMessage.Height(LANE, 1))));
         assertThat(bench.hear(2, new LaneMessage.Certified(AUCTION, certificate(one, 10), false)))
                 .containsExactly("vote 2.1#2", "ack 2.1#1 at 10");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner can keep an earlier certificate back, and record it later",
+            withExceptions = AssertionError.class)
+    void aBatchKeepsTheStampOfItsReceipt() {
+        Batch record = bench.makeFirm(one, 20);
+        Reply reply = bench.send(1, bid);
+        bench.ack(one, 20, 2, 3, 4);
+        long acknowledgedNs = reply.receipt().rank().stampNs();
+
+        bench.hear(2, new LaneMessage.Certified(AUCTION, certificate(one, 10), false));
+        Batch earlier = after(record, Entries.concat(List.of()), stamp(one, 10));
+        bench.propose(earlier);
+        bench.certify(earlier, 400);
+        bench.logCut(Batches.tip(earlier, 400));
+        bench.run(200);
+
+        assertThat(ns(bench.firmStampsMs().getFirst())).isEqualTo(acknowledgedNs);
     }
 
     @Test

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlindsTest {
     private final Openings all = new Openings(DAY, 1);
@@ -79,6 +80,24 @@ class BlindsTest {
         assertThat(all.sent(Proved.class)).anyMatch(sent -> ((Proved) sent.message()).form() == Form.PLAIN);
         assertThat(all.sent(Shared.class)).allMatch(sent -> ((Shared) sent.message()).form() == Form.BLINDED);
         DAY.assertRight(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, all.evidence(3)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a wrong blind of version 1 shows only after the release",
+            withExceptions = AssertionError.class)
+    void theReleaseOpensEverythingEvenIfABlindOfVersion1IsWrong() {
+        all.tamperLog = (from, command) -> from == 1 ? spoil(command) : command;
+        all.close();
+        all.agenda.runUntil(
+                ofSeconds(1),
+                () -> all.sent(Release.class).stream()
+                                .map(Sent::from)
+                                .distinct()
+                                .count()
+                        >= DAY.cluster.quorum());
+        all.crash(1, 2, 3, 4, 5, 6, 7);
+        DAY.assertRight(eavesdrop(all).orElseThrow());
     }
 
     @Test

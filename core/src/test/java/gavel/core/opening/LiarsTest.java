@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two liars of seven forge or withhold each kind of message in turn. All times are virtual. */
 class LiarsTest {
@@ -140,6 +141,25 @@ class LiarsTest {
                 Cents zeros = Cents.of(new long[u.cents().amounts().length]);
                 return new Unsealed(
                         u.auction(), u.chunk(), zeros, byLiars(zeros.statement(u.auction(), 0, u.chunk()), signatures));
+            }
+            return message;
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "amounts are taken on the word of one more than the liars that are withstood",
+            withExceptions = AssertionError.class)
+    void amountsAreRightEvenWithOneLiarTooMany() {
+        lie(message -> {
+            if (message instanceof Unsealed u) {
+                Cents zeros = Cents.of(new long[u.cents().amounts().length]);
+                Digest statement = zeros.statement(u.auction(), 0, u.chunk());
+                List<Endorsement> three = IntStream.of(2, 3, 4)
+                        .mapToObj(liar -> new Endorsement(
+                                liar, DAY.identities.get(liar - 1).sign(statement)))
+                        .toList();
+                return new Unsealed(u.auction(), u.chunk(), zeros, three);
             }
             return message;
         });
