@@ -19,6 +19,7 @@ A change that frees a deposit passes the account's limit.
 | --- | --- |
 | any change of a standing bid may take whatever is free | One withdrawal sent to 21 validators at once takes 21 places, and a hundred greedy accounts would triple their quarter |
 | every bid pays for its changes ahead | The standard day takes 2.2 of the 2.4 million entries that 14 validators have. So only small deposits pay ahead |
+| every small deposit pays ahead, from the first | In a small shard, 67 of 74,565 ordinary bids found no room. The first quarter of an own part now pays nothing |
 | new bids stop when a 32nd is free | It cost the smaller traders bids in `RoomTest`, with six lanes full and a rich hundred |
 
 **Cost.** A bid with a deposit too small for a large trader takes three times its room. Such traders share 100,000 bids beyond their own

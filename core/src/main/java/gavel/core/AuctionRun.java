@@ -16,12 +16,10 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Stage;
-import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.ToIntBiFunction;
 import java.util.function.ToLongBiFunction;
 
 /** One auction at one process, from its listing until its revealed set is on disk: lanes, close, opening and tally. */
@@ -33,7 +31,7 @@ final class AuctionRun {
             Results results,
             Consumer<Command> submit,
             ToLongBiFunction<Auction, Integer> committedCents,
-            ToIntBiFunction<Digest, Integer> takenOutside) {}
+            HeapBudget heap) {}
 
     private static final Duration TICK = Duration.ofMillis(100);
 
@@ -63,7 +61,7 @@ final class AuctionRun {
                 () -> auction,
                 this::open,
                 account -> shared.committedCents().applyAsLong(auction, account),
-                owner -> shared.takenOutside().applyAsInt(listed.id(), owner),
+                shared.heap().of(listed.id()),
                 this::advanceSoon,
                 this::onCertified);
         this.closing = new Closing(self, listed.id(), listed.listing().closeNs(), lanes, proof -> {
@@ -197,6 +195,7 @@ final class AuctionRun {
         }
         if (self.active() && !stopped) {
             closing.tick();
+            opening.prepareAtMost(shared.heap().chunksToPrepare(this));
             lanes.backlog(opening.shardBacklogNs());
             lanes.round();
         }

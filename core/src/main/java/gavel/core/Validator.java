@@ -53,6 +53,7 @@ public final class Validator {
     private final Shares shares;
     private final ResultCopier copier;
     private final ControlLog log;
+    private final HeapBudget heap;
     private final Refill refill;
     private final Recovery recovery;
     private final BatchServer batchServer;
@@ -73,11 +74,11 @@ public final class Validator {
         this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
         this.log = new ControlLog(self, this::followLedger);
-        this.refill = new Refill(self, share, log, copier, runs::containsKey);
+        this.heap = new HeapBudget(self, runs.values());
+        this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.batchServer = new BatchServer(self);
-        this.shared =
-                new AuctionRun.Shared(self, share, results, log::submit, this::committedCents, this::takenOutside);
+        this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::committedCents, heap);
         this.refusals = new Refusals(self, log, runs);
         this.intake = new Intake(self, log, results, runs, refusals);
     }
@@ -127,11 +128,15 @@ public final class Validator {
                 .findFirst();
     }
 
+    /** Whether its peers have taken more than its heap holds, so that it votes no more until those auctions have ended. */
+    public boolean outgrown() {
+        return heap.isOutgrown();
+    }
+
     /** The validators of this shard whose votes a bid can count on, as far as this process can tell. */
     public List<Integer> voting() {
         return self.liveness().living().stream()
-                .filter(it ->
-                        it == self.validator() ? self.active() : self.liveness().voting(it))
+                .filter(it -> it == self.validator() ? votes() : self.liveness().voting(it))
                 .filter(it -> sealedEarly(it).isEmpty())
                 .toList();
     }
@@ -231,17 +236,12 @@ public final class Validator {
         return heldCents(account) + fundsCents - leastCents;
     }
 
-    /** The room that a validator's lanes take in all the other auctions that are in memory. */
-    private int takenOutside(Digest auction, int owner) {
-        int taken = 0;
-        for (Map.Entry<Digest, AuctionRun> run : runs.entrySet()) {
-            taken += run.getKey().equals(auction) ? 0 : run.getValue().lanes().taken(owner);
-        }
-        return taken;
-    }
-
     private Optional<AuctionRun> run(Digest auction) {
         return Optional.ofNullable(runs.get(auction));
+    }
+
+    private boolean votes() {
+        return self.active() && !outgrown();
     }
 
     private boolean beat() {
@@ -251,9 +251,9 @@ public final class Validator {
         boolean mayRest = !refilling()
                 && runs.values().stream()
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
-        self.liveness().beat(self.active(), backlogNs, mayRest, self::broadcast);
         self.congestion().tick();
         retireRuns();
+        self.liveness().beat(votes(), backlogNs, mayRest, self::broadcast);
         refill.tick();
         // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.
         if (self.active()
@@ -284,12 +284,17 @@ public final class Validator {
         }
     }
 
-    /** Drops the runs that are spent or cancelled. What a settled auction lacks after that is copied from peers. */
+    /**
+     * Drops the runs that are spent or cancelled, and the oldest settled ones while the heap is short, as after a long
+     * absence. What a settled auction lacks after that is copied from peers.
+     */
     private void retireRuns() {
         Ledger ledger = log.ledger();
         for (AuctionRun run : List.copyOf(runs.values())) {
             Digest auction = run.auction().id();
-            if (run.isSettled() ? run.isSpent() : ledger.auction(auction).isEmpty()) {
+            if (run.isSettled()
+                    ? run.isSpent() || heap.left() < 0
+                    : ledger.auction(auction).isEmpty()) {
                 runs.remove(auction);
                 run.stop();
             }

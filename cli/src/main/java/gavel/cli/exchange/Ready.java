@@ -143,13 +143,15 @@ final class Ready extends ClusterAction {
     private static Readiness explained(Cluster cluster, Readiness said) {
         Optional<Health> health =
                 said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard())));
-        boolean sealed = said.state().equals(RECOVERING)
-                && health.flatMap(Health::sealedEarly).isPresent();
+        String state = health.filter(it ->
+                        said.state().equals(RECOVERING) && (it.sealedEarly().isPresent() || it.lacksMemory()))
+                .map(Health::describe)
+                .orElse(said.state());
         return new Readiness(
                 said.validator(),
                 said.name(),
                 said.shard(),
-                sealed ? "sealed early" : said.state(),
+                state,
                 said.hears(),
                 said.clockAheadMs(),
                 health.flatMap(Health::capacity));

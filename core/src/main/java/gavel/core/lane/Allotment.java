@@ -37,14 +37,20 @@ final class Allotment {
     private long backlogNs;
 
     /** @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need */
-    Allotment(Self self, Supplier<Bidders> bidders, Book book, IntToLongFunction committedCents) {
+    Allotment(Self self, Supplier<Bidders> bidders, Book book, IntToLongFunction committedCents, Rooms rooms) {
         this.self = self;
         this.bidders = bidders;
         this.book = book;
-        this.room = new Room(Limits.entriesPerOwner(self));
-        this.changeRoom = new ChangeRoom(Limits.entriesPerOwner(self));
+        this.room = new Room(Limits.entriesPerOwner(self), rooms);
+        this.changeRoom = new ChangeRoom(Limits.entriesPerOwner(self), rooms);
         this.committedCents = committedCents;
         this.uncounted = new UncountedEntries(self.cluster().size());
+    }
+
+    /** The auction leaves memory, and others may have its room. */
+    void stop() {
+        room.release();
+        changeRoom.release();
     }
 
     /** How far behind the shard is with its share work. */
@@ -85,7 +91,8 @@ final class Allotment {
     void chargeAgain(int account, Entries batch, int index) {
         double stake = stake(account, 0, 0);
         boolean isBid = batch.change(index).isEmpty() && batch.depositCents(index) > 0;
-        int price = isBid ? ChangeRoom.price(weight(index), stake) : weight(index);
+        int price =
+                isBid ? changeRoom.price(account, weight(index), stake, Limits.entriesPerOwner(self)) : weight(index);
         var _ = takeRoom(account, stake, price, Limits.entriesPerOwner(self));
         if (isBid) {
             changeRoom.add(account, weight(index), stake);
@@ -120,7 +127,7 @@ final class Allotment {
             // It can win nothing that costs money.
             return takeRoom(account, stake, weight, free);
         }
-        if (!takeRoom(account, stake, ChangeRoom.price(weight, stake), free)) {
+        if (!takeRoom(account, stake, changeRoom.price(account, weight, stake, free), free)) {
             return false;
         }
         changeRoom.add(account, weight, stake);

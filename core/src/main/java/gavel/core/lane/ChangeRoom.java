@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The room in one validator's lanes for the replacements and withdrawals of accounts that have no {@link Room} left.
@@ -18,28 +19,46 @@ final class ChangeRoom {
     private static final int CHANGES_PER_BID = 2;
 
     /** Enough to change a few bids that other validators took. */
-    private static final int OWN_PARTS = 2_000;
+    private static final int OWN_PARTS = 4_000;
+
+    /** A quarter of an account's own part, which is all that most accounts use. */
+    private static final int PARTS_UNPAID = 2_000;
 
     /** Six times what the busiest trader of a standard day sends. */
     private static final double SHARED = 1.0 / 8;
 
-    private final int sharedForWithdrawals;
+    private final int shared;
+
+    /** Those of all auctions, this one included. */
+    private final List<ChangeRoom> all;
 
     /** By account, as are the next two. */
     private int[] paidFor = new int[0];
 
     private int[] promised = new int[0];
     private int[] taken = new int[0];
-    private int sharedLeft;
+    private int sharedUsed;
 
-    ChangeRoom(int capacity) {
-        this.sharedLeft = (int) (SHARED * capacity);
-        this.sharedForWithdrawals = sharedLeft / CHANGES_PER_BID;
+    ChangeRoom(int capacity, Rooms rooms) {
+        this.shared = (int) (SHARED * capacity);
+        this.all = rooms.forChanges;
+        all.add(this);
     }
 
-    /** What a bid of this weight takes of its account's {@link Room}. */
-    static int price(int weight, double stake) {
-        return paysAhead(stake) ? (1 + CHANGES_PER_BID) * weight : weight;
+    /** Its auction leaves memory. */
+    void release() {
+        all.remove(this);
+    }
+
+    /** What a bid of this weight takes of its account's {@link Room}. The first few of each account pay nothing ahead. */
+    int price(int account, int weight, double stake, int free) {
+        if (!paysAhead(stake)) {
+            return weight;
+        }
+        int earlier = all.stream()
+                .mapToInt(room -> account < room.paidFor.length ? room.paidFor[account] : 0)
+                .sum();
+        return earlier < free / PARTS_UNPAID ? weight : (1 + CHANGES_PER_BID) * weight;
     }
 
     /** Notes a bid that has been taken at its {@link #price}. */
@@ -63,11 +82,11 @@ final class ChangeRoom {
         int times = isWithdrawal ? CHANGES_PER_BID : 1;
         int beyondItsOwn = taken[account] - times * (paidFor[account] + Math.ceilDiv(free, OWN_PARTS));
         if (beyondItsOwn >= 0) {
-            int leftForOthers = isWithdrawal ? 0 : sharedForWithdrawals;
-            if (beyondItsOwn >= times * promised[account] || sharedLeft <= leftForOthers) {
+            int used = all.stream().mapToInt(room -> room.sharedUsed).sum();
+            if (beyondItsOwn >= times * promised[account] || used >= shared / CHANGES_PER_BID * times) {
                 return false;
             }
-            sharedLeft -= weight;
+            sharedUsed += weight;
         }
         taken[account] += weight;
         return true;

@@ -27,6 +27,11 @@ public record Held(BatchId id, BatchHeader header, Entries entries, boolean v1) 
 
     /** What it takes of its owner's room. A batch costs about as much memory as an entry. */
     int weight() {
-        return header.count() + 1;
+        return header.count() + 1 + recordsWeight();
+    }
+
+    /** An honest header seldom has more than one record, but a liar's can double its memory with them. */
+    int recordsWeight() {
+        return header.records().size() > BatchHeader.MAX_RECORDS / 4 ? 1 : 0;
     }
 }

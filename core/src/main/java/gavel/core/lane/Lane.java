@@ -54,6 +54,7 @@ final class Lane {
     private final BitSet restamped = new BitSet();
     private int overflowedAt;
     private int certifiedEntries;
+    private int recordsWeight;
     private int looseWeight;
     private int discardedWeight;
     private @Nullable Cut cut;
@@ -304,7 +305,14 @@ final class Lane {
 
     /** What the lane takes of its owner's room. Discarded rivals stay on disk, so they count too. */
     int weight() {
-        return certifiedEntries + height() + looseWeight + discardedWeight;
+        return certifiedEntries + height() + recordsWeight + looseWeight + discardedWeight;
+    }
+
+    /** What it takes up to the highest certified batch that is held, once all below are held too. */
+    int certifiedWeight() {
+        return certifiedEntries
+                + recordsWeight
+                + (certifiedAboveChain.isEmpty() ? chain.size() : certifiedAboveChain.lastKey());
     }
 
     /** Up to the highest certified batch that is held. */
@@ -368,6 +376,7 @@ final class Lane {
             }
             missing.remove(number);
             certifiedAboveChain.put(number, found);
+            recordsWeight += found.recordsWeight();
             certifiedEntries = Math.max(certifiedEntries, found.header().end());
             if (cut == null || number <= cutHeight) {
                 found.header().records().forEach(this::record);

@@ -112,6 +112,12 @@ public record LaneStore(Store store, Digest auction) {
         BATCHES.scan(store, visitor::accept, auction);
     }
 
+    /** The same for one owner's lanes. */
+    void scanBatchesOf(int owner, Consumer<StoredBatch> visitor) {
+        BATCHES_V1.scan(store, visitor::accept, auction, owner);
+        BATCHES.scan(store, visitor::accept, auction, owner);
+    }
+
     void scanTipsV1(Consumer<CertifiedHeader> visitor) {
         TIPS_V1.scan(store, visitor, auction);
     }

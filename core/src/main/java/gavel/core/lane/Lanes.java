@@ -23,7 +23,6 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,6 @@ public final class Lanes {
     /**
      * @param open whether this process may vote now: recovered, not sealed, and before the close by its clock
      * @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need
-     * @param takenElsewhere the room that a validator's lanes take in other auctions
      * @param onFirm called when more batches are firm
      * @param onCertified called when there may be more certificates
      */
@@ -78,7 +76,7 @@ public final class Lanes {
             Supplier<Auction> auction,
             BooleanSupplier open,
             IntToLongFunction committedCents,
-            IntUnaryOperator takenElsewhere,
+            SharedHeap heap,
             Runnable onFirm,
             Runnable onCertified) {
         Listing listing = auction.get().listing();
@@ -89,7 +87,7 @@ public final class Lanes {
         this.onCertified = onCertified;
         this.settledNs = self.host().monotonicNs() - BETWEEN_SETTLES_NS;
         this.others = Fetcher.others(self);
-        this.replica = new Replica(self, auction.get().id(), takenElsewhere);
+        this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self.host(), self.cluster().size());
         this.ticker = new Ticker(self, new Steps());
         this.inbox = new TickInbox(self, listing, replica, allowances);
@@ -98,7 +96,7 @@ public final class Lanes {
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         this.book = new Book(self.host().random().nextLong());
-        this.allotment = new Allotment(self, bidders, book, committedCents);
+        this.allotment = new Allotment(self, bidders, book, committedCents, heap.rooms());
         this.bookkeeper = new Bookkeeper(self, bidders, book, allotment);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
@@ -128,6 +126,11 @@ public final class Lanes {
     /** The room that a validator's lanes take in this auction. */
     public int taken(int owner) {
         return replica.taken(owner);
+    }
+
+    /** What all the certified batches take, be they held yet or not. */
+    public int certifiedWeight() {
+        return replica.certifiedWeight();
     }
 
     /** The batches that came with entries, certified or not, in that order and less the first {@code skipped}. */
@@ -266,6 +269,7 @@ public final class Lanes {
     /** The auction leaves memory. */
     public void stop() {
         repair.stop();
+        allotment.stop();
         lookups.stop();
     }
 

@@ -11,6 +11,9 @@ public final class Limits {
      */
     public static final int ENTRIES_PER_SHARD = 3_600_000;
 
+    /** A lot's name, reserve and result take about as much memory as so many entries. */
+    public static final int ENTRIES_PER_LOT = 1;
+
     /** An owner opens one lane in an auction for each boot in which it takes a bid. */
     public static final int LANES_PER_OWNER = 32;
 
@@ -37,18 +40,33 @@ public final class Limits {
     /** What any message counts as. */
     static final int MESSAGE_COST = 200;
 
-    /** An entry takes 690 bytes through the opening and the tally, a batch less, and the collector needs the rest. */
+    /** A bid takes 620 bytes, a replacement up to 690, a batch or a lot less, and the tally and the collector the rest. */
     private static final int HEAP_BYTES_PER_ENTRY = 750;
 
     /** For the accounts and for work in progress, of which a small heap has less. */
     private static final long WORKING_HEAP_BYTES = 200 << 20;
 
+    private static final int PREPARED_CHUNK_BYTES = 800 << 10;
+
     private Limits() {}
 
     /** The shard's limit, or less for a process whose heap could not open that many. */
     public static int entriesIn(long heapBytes) {
-        long workingBytes = Math.min(WORKING_HEAP_BYTES, heapBytes / 2);
-        return Math.clamp((heapBytes - workingBytes) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
+        return Math.clamp((heapBytes - workingBytes(heapBytes)) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
+    }
+
+    /** How many more the heap holds at a pinch. A full one has this for any one owner's lanes, if there are 13 or more. */
+    public static int slackIn(long heapBytes) {
+        return entriesIn(heapBytes) / 16 + (int) (workingBytes(heapBytes) / 4 / HEAP_BYTES_PER_ENTRY);
+    }
+
+    /** They may take half of the working memory. A validator of 21 has about 75 on a standard day, and 110 with a third down. */
+    public static int preparedChunksIn(long heapBytes) {
+        return (int) (workingBytes(heapBytes) / 2 / PREPARED_CHUNK_BYTES);
+    }
+
+    private static long workingBytes(long heapBytes) {
+        return Math.min(WORKING_HEAP_BYTES, heapBytes / 2);
     }
 
     static int entriesPerOwner(Self self) {

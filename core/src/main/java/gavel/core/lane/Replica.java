@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This process's copy of all the lanes of one auction, in memory and on disk. */
@@ -32,7 +32,7 @@ final class Replica {
 
     private final Self self;
     private final Digest auction;
-    private final IntUnaryOperator takenElsewhere;
+    private final SharedHeap heap;
     private final LaneStore disk;
     private final VoteCollector votes;
     private final LeafIndex leaves;
@@ -48,9 +48,9 @@ final class Replica {
     private boolean closing;
     private boolean ended;
 
-    Replica(Self self, Digest auction, IntUnaryOperator takenElsewhere) {
+    Replica(Self self, Digest auction, SharedHeap heap) {
         this.self = self;
-        this.takenElsewhere = takenElsewhere;
+        this.heap = heap;
         this.auction = auction;
         this.disk = new LaneStore(self.store(), auction);
         this.votes = new VoteCollector(self.cluster());
@@ -109,12 +109,22 @@ final class Replica {
 
     /** How much of its room an owner has left, in entries. */
     int roomLeft(int owner) {
-        return Limits.entriesPerOwner(self) - takenElsewhere.applyAsInt(owner) - taken(owner);
+        return Limits.entriesPerOwner(self) - heap.takenElsewhere(owner) - taken(owner);
     }
 
     /** How much of it the owner's lanes in this auction take. */
     int taken(int owner) {
         return sumOver(owner, Lane::weight);
+    }
+
+    /** What the certified batches take in all, be they held yet or not. */
+    int certifiedWeight() {
+        return lanes.stream().mapToInt(Lane::certifiedWeight).sum();
+    }
+
+    /** Whether a certified batch can be held, whatever room its owner has left. */
+    boolean hasMemory() {
+        return !heap.isExhausted();
     }
 
     /** Whether the owner stays within its limits if this process takes one more of its batches. */
@@ -125,7 +135,7 @@ final class Replica {
 
     /** The lane's batches that are not held, less those that could be refused on arrival and so be fetched for ever. */
     List<BatchId> wanted(Lane lane) {
-        List<BatchId> wanted = lane.wanted();
+        List<BatchId> wanted = hasMemory() ? lane.wanted() : List.of();
         return wanted.isEmpty() || hasRoom(lane.id().owner(), BatchHeader.MAX_ENTRIES + 1)
                 ? wanted
                 : wanted.stream().filter(lane::isCertified).toList();
@@ -304,18 +314,22 @@ final class Replica {
                                 self.validator(), Math.max(1, self.boots().of(self.validator()))));
     }
 
+    private void load(StoredBatch stored) {
+        if (stored instanceof BatchV1 old) {
+            old.previous().ifPresent(below -> certify(BatchCertificate.of(self.cluster(), below)));
+        }
+        hold(stored, new Held(stored, stored.id()), stored.entries().tree());
+    }
+
     private void load() {
         List<LaneStore.Page> pages = disk.pages();
         pages.forEach(page -> take(page.certificates()));
         // Before the batches: one that was fetched may have another signature than its promise.
         disk.scanPromises(promise -> lane(promise.batch().lane()).promise(promise));
         disk.scanTipsV1(tip -> certify(BatchCertificate.of(self.cluster(), tip)));
-        disk.scanBatches(stored -> {
-            if (stored instanceof BatchV1 old) {
-                old.previous().ifPresent(below -> certify(BatchCertificate.of(self.cluster(), below)));
-            }
-            hold(stored, new Held(stored, stored.id()), stored.entries().tree());
-        });
+        IntStream.rangeClosed(1, self.cluster().size())
+                .filter(heap::loads)
+                .forEach(owner -> disk.scanBatchesOf(owner, this::load));
         disk.scanPromisesV1(promise -> lane(promise.batch().lane()).promise(promise));
         if (!pages.isEmpty()) {
             pages.getLast().claims().forEach(this::claim);

@@ -1,12 +1,13 @@
 package gavel.core.lane;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Shares out the room in one validator's lanes among the accounts. Only what this validator proposes counts here. So
  * an account pays for each of its own copies, and nothing for those that liars make. journal/room.md has the reasons.
  *
- * <p>An entry takes the first of these that it may:
+ * <p>There is one for each auction, and each counts what has been taken in all. An entry takes the first of these that it may:
  *
  * <ol>
  *   <li>The account's own part of whatever is still free. That shrinks as the lanes fill, so the greedy stop while
@@ -30,17 +31,26 @@ final class Room {
     /** More than a standard day puts into a lane in its last ten seconds, with seven validators gone. */
     private static final double FOR_THE_LAST_SECONDS = 1.0 / 5;
 
+    /** However much an account has in other auctions, it keeps so small a part of its own part for each. */
+    private static final int PARTS_OF_OWN_PART = 64;
+
     private final int capacity;
+    private final List<Room> all;
     private int[] ownTaken = new int[0];
     private int[] largeTaken = new int[0];
-    private int largeLeft;
-    private int unreservedLeft;
+    private int largeUsed;
+    private int unreservedUsed;
     private boolean closeIsNear;
 
-    Room(int capacity) {
+    Room(int capacity, Rooms rooms) {
         this.capacity = capacity;
-        this.largeLeft = (int) (FOR_LARGE_TRADERS * capacity);
-        this.unreservedLeft = (int) (UNRESERVED * capacity);
+        this.all = rooms.forEntries;
+        all.add(this);
+    }
+
+    /** Its auction leaves memory. */
+    void release() {
+        all.remove(this);
     }
 
     void closeIsNear(boolean isNear) {
@@ -59,7 +69,17 @@ final class Room {
             ownTaken = Arrays.copyOf(ownTaken, 2 * account + 1);
             largeTaken = Arrays.copyOf(largeTaken, ownTaken.length);
         }
-        if ((long) ownTaken[account] * Math.min(accounts, MOST_PARTS) < free) {
+        long own = 0;
+        int large = 0;
+        int largeLeft = (int) (FOR_LARGE_TRADERS * capacity);
+        int unreservedLeft = (int) (UNRESERVED * capacity);
+        for (Room room : all) {
+            own += account < room.ownTaken.length ? room.ownTaken[account] : 0;
+            large += account < room.largeTaken.length ? room.largeTaken[account] : 0;
+            largeLeft -= room.largeUsed;
+            unreservedLeft -= room.unreservedUsed;
+        }
+        if (Math.min(own, (long) PARTS_OF_OWN_PART * ownTaken[account]) * Math.min(accounts, MOST_PARTS) < free) {
             ownTaken[account] += weight;
             return true;
         }
@@ -67,22 +87,22 @@ final class Room {
             return false;
         }
         // Less than it leaves, so that after one account's copies a standard day still fits.
-        if (stake * largeLeft >= FOR_LARGE_TRADERS * capacity && 3 * largeTaken[account] < 2 * largeLeft) {
+        if (stake * largeLeft >= FOR_LARGE_TRADERS * capacity && 3 * large < 2 * largeLeft) {
             largeTaken[account] += weight;
-            largeLeft -= weight;
+            largeUsed += weight;
             return true;
         }
         if (closeIsNear && stake >= 1 && free > FOR_THE_LAST_SECONDS * capacity) {
             // The other two rooms go first, or they could be taken afterwards out of what this leaves.
-            int large = Math.clamp(largeLeft, 0, weight);
-            largeLeft -= large;
-            unreservedLeft -= weight - large;
+            int ofLarge = Math.clamp(largeLeft, 0, weight);
+            largeUsed += ofLarge;
+            unreservedUsed += weight - ofLarge;
             return true;
         }
         if (!funded || unreservedLeft <= 0) {
             return false;
         }
-        unreservedLeft -= weight;
+        unreservedUsed += weight;
         return true;
     }
 }

@@ -97,7 +97,9 @@ final class TickInbox {
         }
         Lane lane = replica.lane(id.lane());
         if (lane.wants(id)
-                && (lane.isCertified(id) || (!replica.isCut() && replica.hasRoom(batch) && absorbCarried(stored)))) {
+                && (lane.isCertified(id)
+                        ? replica.hasMemory()
+                        : !replica.isCut() && replica.hasRoom(batch) && absorbCarried(stored))) {
             replica.keep(stored, batch, tree);
         }
     }

@@ -106,6 +106,7 @@ final class Chunks {
             return;
         }
         state.moveTo(next);
+        state.source.forgetCheck();
         uncombined.remove(state.id);
         locked.remove(state.id);
         switch (next) {

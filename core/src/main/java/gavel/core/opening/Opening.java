@@ -61,6 +61,7 @@ public final class Opening {
     private final Self self;
     private final Auction auction;
     private final Runnable onChange;
+    private final boolean isLast;
     private final Parts parts;
     private final LaneEnds laneEnds;
     private final Sharer sharer;
@@ -78,6 +79,19 @@ public final class Opening {
     /** It does nothing until {@link #advance} is called. {@code onChange} runs when {@link #opened} has its value. */
     public Opening(
             Self self, KeyShare key, Auction auction, FirmLanes lanes, Consumer<Command> submit, Runnable onChange) {
+        this(self, key, auction, lanes, submit, onChange, true);
+    }
+
+    /** @param isLast false if {@code lanes} are only some of the cut's, and others have yet to be opened after them */
+    public Opening(
+            Self self,
+            KeyShare key,
+            Auction auction,
+            FirmLanes lanes,
+            Consumer<Command> submit,
+            Runnable onChange,
+            boolean isLast) {
+        this.isLast = isLast;
         this.self = self;
         this.auction = auction;
         this.onChange = onChange;
@@ -195,6 +209,11 @@ public final class Opening {
         }
     }
 
+    /** How many chunks idle workers may make ready for the blinds, which takes memory. */
+    public void prepareAtMost(int chunks) {
+        unblinder.prepareAtMost(chunks);
+    }
+
     /** Every amount in this shard's cut, once all are opened and verified. */
     public Optional<Opened> opened() {
         return Optional.ofNullable(opened);
@@ -288,11 +307,13 @@ public final class Opening {
         if (opened == null && parts.blinds().open().isPresent()) {
             parts.chunks().opened().ifPresent(all -> {
                 opened = all;
-                Tables.keep(
-                        self.store(),
-                        Tables.FINISHED,
-                        new Tables.Finished(auction.listing().closeNs()),
-                        auction.id());
+                if (isLast) {
+                    Tables.keep(
+                            self.store(),
+                            Tables.FINISHED,
+                            new Tables.Finished(auction.listing().closeNs()),
+                            auction.id());
+                }
                 self.host().after(Duration.ZERO, onChange);
             });
         }

@@ -42,7 +42,7 @@ final class Source {
     /** Of what follows the prefix. */
     private final Supplier<Chunk> check;
 
-    private @Nullable Chunk rest;
+    private volatile @Nullable Chunk rest;
     private volatile @Nullable Chunk checked;
 
     private Source(
@@ -88,10 +88,18 @@ final class Source {
 
     /** For jobs alone: the first call is costly. */
     synchronized Chunk checked() {
-        if (checked == null) {
-            checked = prefix.map(first -> first.checked.followedBy(rest())).orElseGet(this::rest);
+        Chunk whole = checked;
+        if (whole == null) {
+            whole = prefix.map(first -> first.checked.followedBy(rest())).orElseGet(this::rest);
+            checked = whole;
         }
-        return checked;
+        return whole;
+    }
+
+    /** Lets go of what the check found, an eighth of an entry's memory. A chunk that has its combination needs it no more. */
+    void forgetCheck() {
+        checked = null;
+        rest = null;
     }
 
     /** For jobs alone. */
@@ -103,10 +111,12 @@ final class Source {
     }
 
     private synchronized Chunk rest() {
-        if (rest == null) {
-            rest = check.get();
+        Chunk found = rest;
+        if (found == null) {
+            found = check.get();
+            rest = found;
         }
-        return rest;
+        return found;
     }
 
     /** For jobs alone. {@code openable} must be what a check of this chunk finds, whoever made it. */

@@ -1,6 +1,7 @@
 package gavel.core.opening;
 
 import gavel.core.Self;
+import gavel.core.lane.Limits;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;
@@ -40,9 +41,6 @@ final class Unblinder {
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
-    /** Each takes 0.8 MB. A validator of 21 has about 75 on a day of 1.5 million bids, and 110 with a third down. */
-    private static final int MAX_PREPARED = 128;
-
     private record Preparation(ChunkId chunk) {}
 
     private record Unblinded(Elements keys, Cents cents, Signature endorsement) {}
@@ -58,6 +56,7 @@ final class Unblinder {
     private final Map<ChunkId, Signature> endorsed = new HashMap<>();
 
     private long able;
+    private int mostPrepared;
 
     Unblinder(Parts parts, Witnesses witnesses, Consumer<ChunkState> onProgress) {
         this.parts = parts;
@@ -65,6 +64,17 @@ final class Unblinder {
         this.witnesses = witnesses;
         this.verifier = new AmountsVerifier(parts, onProgress);
         this.onProgress = onProgress;
+        this.mostPrepared = Limits.preparedChunksIn(self.host().heapBytes());
+    }
+
+    void prepareAtMost(int chunks) {
+        if (chunks != mostPrepared && parts.blinds().open().isEmpty()) {
+            mostPrepared = chunks;
+            if (prepared.size() > chunks) {
+                prepared.clear();
+            }
+            start(List.copyOf(parts.chunks().locked()));
+        }
     }
 
     /** When validators fail, their chunks fall to others. */
@@ -123,7 +133,7 @@ final class Unblinder {
     private Optional<Job<?>> prepare(ChunkState state) {
         if (!(state.stage() instanceof Locked locked)
                 || (state.ahead & able) != 0
-                || prepared.size() >= MAX_PREPARED
+                || prepared.size() >= mostPrepared
                 || prepared.containsKey(state.id)
                 || parts.blinds().open().isPresent()) {
             return Optional.empty();

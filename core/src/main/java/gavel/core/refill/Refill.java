@@ -25,13 +25,14 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sees to it that this process holds all that an export needs of every settled auction, unless that is archived. The
  * log fills its own gaps, the {@link ResultCopier} brings results and rows, and a {@link Reopening} the rest. One
- * auction is reopened at a time, so this takes the memory of one more auction at most.
+ * auction is reopened at a time, in the memory that the unsettled ones leave.
  */
 public final class Refill {
     /** The ended auctions that have left the store for an archive, and that must not be copied back. */
@@ -68,6 +69,7 @@ public final class Refill {
     private final ControlLog log;
     private final ResultCopier copier;
     private final Predicate<Digest> running;
+    private final IntSupplier entriesLeft;
 
     // Between them, these hold each settled auction once at most.
     private final List<Ended> lingering = new ArrayList<>();
@@ -77,13 +79,23 @@ public final class Refill {
     private int seen;
     private int checked;
 
-    /** @param running whether an auction is still in memory, where it may yet finish by itself */
-    public Refill(Self self, KeyShare share, ControlLog log, ResultCopier copier, Predicate<Digest> running) {
+    /**
+     * @param running whether an auction is still in memory, where it may yet finish by itself
+     * @param entriesLeft what those auctions leave of the heap
+     */
+    public Refill(
+            Self self,
+            KeyShare share,
+            ControlLog log,
+            ResultCopier copier,
+            Predicate<Digest> running,
+            IntSupplier entriesLeft) {
         this.self = self;
         this.share = share;
         this.log = log;
         this.copier = copier;
         this.running = running;
+        this.entriesLeft = entriesLeft;
         this.checked = CHECKED.get(self.store()).orElse(0);
         this.seen = checked;
     }
@@ -227,7 +239,7 @@ public final class Refill {
                                 .orElseThrow(),
                         auction -> {
                             if (current.equals(turn)) {
-                                current.reopening = new Reopening(self, share, auction);
+                                current.reopening = new Reopening(self, share, auction, entriesLeft);
                             }
                         });
     }

@@ -62,6 +62,7 @@ final class Bench {
     final ManualHost host;
     final Self self;
     final Auction auction;
+    final Rooms rooms = new Rooms();
     final Lanes lanes;
     final Closing closing;
     final List<CutProof> cutsSubmitted = new ArrayList<>();
@@ -105,7 +106,22 @@ final class Bench {
                 () -> auction,
                 this::isOpen,
                 this::heldCents,
-                owner -> takenElsewhere.applyAsInt(owner),
+                new SharedHeap() {
+                    @Override
+                    public int takenElsewhere(int owner) {
+                        return takenElsewhere.applyAsInt(owner);
+                    }
+
+                    @Override
+                    public Rooms rooms() {
+                        return rooms;
+                    }
+
+                    @Override
+                    public boolean isExhausted() {
+                        return false;
+                    }
+                },
                 () -> {},
                 this::onCertified);
         closing = new Closing(self, AUCTION, ns(CLOSE_MS), lanes, cutsSubmitted::add);

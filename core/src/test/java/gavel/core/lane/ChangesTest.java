@@ -60,7 +60,7 @@ class ChangesTest {
     void atItsLimitOfEntriesAnAccountCanLowerAPriceAndWithdraw() {
         Bench bench = new Bench();
         Book book = new Book(1);
-        Allotment allotment = new Allotment(bench.self, bench.auction::bidders, book, book::heldCents);
+        Allotment allotment = new Allotment(bench.self, bench.auction::bidders, book, book::heldCents, new Rooms());
         Entries bid = bid(2);
         assertThat(admit(allotment, bid)).isEmpty();
         Entries free = bid(0);

@@ -44,8 +44,9 @@ class RoomTest {
     private Census census = Census.of(fundsCents, Limits.ENTRIES_PER_SHARD);
 
     private final class OwnLanes {
-        final Room room = new Room(CAPACITY);
-        final ChangeRoom changeRoom = new ChangeRoom(CAPACITY);
+        final Rooms rooms = new Rooms();
+        Room room = new Room(CAPACITY, rooms);
+        ChangeRoom changeRoom = new ChangeRoom(CAPACITY, rooms);
         int free = CAPACITY - Proposer.SPARE_ROOM;
         int taken;
 
@@ -54,7 +55,7 @@ class RoomTest {
             boolean first = taken % bidsInABatch == 0;
             double stake = census.stake(heldCents[account] + depositCents, entries[account] + 1, 0);
             int weight = first ? Allotment.FIRST_ENTRYS_WEIGHT : 1;
-            int price = depositCents == 0 ? weight : ChangeRoom.price(weight, stake);
+            int price = depositCents == 0 ? weight : changeRoom.price(account, weight, stake, free);
             if (free <= 0 || !room.take(account, fundsCents[account] > 0, stake, price, free, census.accounts())) {
                 return false;
             }
@@ -64,6 +65,11 @@ class RoomTest {
             taken++;
             free -= bidsInABatch == 1 ? 3 : first ? 2 : 1;
             return true;
+        }
+
+        void beginAnotherAuction() {
+            room = new Room(CAPACITY, rooms);
+            changeRoom = new ChangeRoom(CAPACITY, rooms);
         }
 
         boolean change(int account, boolean isWithdrawal) {
@@ -104,6 +110,52 @@ class RoomTest {
         begin(validators, STANDARD_BIDS, greedyCents);
         takeAllThereIs(GREEDY, 0, bidsInABatch);
         assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"21, 1", "21, 100", "15, 1"})
+    void soDoGreedyAccountsThatBidInEightAuctions(int validators, int accounts) {
+        begin(validators, STANDARD_BIDS, 1);
+        for (int auction = 1; auction <= 8; auction++) {
+            up.forEach(OwnLanes::beginAnotherAuction);
+            takeAllThereIs(accounts, 0, 1_000);
+        }
+        assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
+    }
+
+    @Test
+    void anAccountThatHasUsedItsRoomInOneAuctionCanStillBidInTheNextAndGetsItAllBackAtTheEnd() {
+        begin(VALIDATORS, STANDARD_BIDS, 1);
+        takeAllThereIs(1, 0, 1_000);
+        int taken = entries[TRADERS];
+        List<Room> first = up.stream().map(lanes -> lanes.room).toList();
+        up.forEach(OwnLanes::beginAnotherAuction);
+        assertThat(place(TRADERS, 0, 1)).isTrue();
+
+        first.forEach(Room::release);
+        takeAllThereIs(1, 0, 1_000);
+        assertThat(entries[TRADERS]).isGreaterThan(taken * 19 / 10);
+    }
+
+    @Test
+    void aHundredThatPutDownRealDepositsStillLeaveEveryAccountItsFirstBids() {
+        begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
+        takeAllThereIs(GREEDY, DEPOSIT_CENTS, 1_000);
+        for (int bid = 0; bid < 15 * TRADERS; bid++) {
+            assertThat(place(bid % TRADERS, DEPOSIT_CENTS, BIDS_IN_A_BATCH)).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a hundred accounts with refundable deposits can use up the room that large traders need",
+            withExceptions = AssertionError.class)
+    void aHundredWithLargeDepositsLeaveRoomForTheBusiestTrader() {
+        begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
+        takeAllThereIs(GREEDY, 100 * DEPOSIT_CENTS, 1_000);
+        for (int bid = 0; bid < STANDARD_BIDS / 20; bid++) {
+            assertThat(place(0, DEPOSIT_CENTS, 1_000)).isTrue();
+        }
     }
 
     /** In the rush a trader has no time to look for the last validators that have room. */

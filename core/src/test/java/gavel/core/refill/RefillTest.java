@@ -6,6 +6,7 @@ import gavel.core.ManualHost;
 import gavel.core.Self;
 import gavel.core.Table;
 import gavel.core.TestCluster;
+import gavel.core.lane.Limits;
 import gavel.core.log.ControlLog;
 import gavel.core.message.RefillMessage;
 import gavel.core.opening.Opening;
@@ -51,7 +52,13 @@ class RefillTest {
                         List.of(),
                         Optional.empty()));
         self.activate();
-        refill = new Refill(self, KEYS.shares().getLast(), log, new ResultCopier(self, new Results(self)), _ -> false);
+        refill = new Refill(
+                self,
+                KEYS.shares().getLast(),
+                log,
+                new ResultCopier(self, new Results(self)),
+                _ -> false,
+                () -> Limits.ENTRIES_PER_SHARD);
     }
 
     @Test

@@ -174,6 +174,8 @@ public final class Doctor {
                     Level.FAIL,
                     "it %s",
                     Health.explainEarlySeal(health.sealedEarly().get()));
+        } else if (health.lacksMemory()) {
+            find("process", Level.FAIL, "it %s", Health.OUTGROWN);
         } else if (health.refilling()) {
             find("process", Level.WARN, "it is voting, and still fetching what it missed or lost");
         } else {
@@ -209,9 +211,10 @@ public final class Doctor {
         long voting = answered(others).filter(peer -> peer.health().ready()).count();
         List<Probe> silent =
                 others.stream().filter(Probe.Silent.class::isInstance).toList();
-        boolean sealed = answered(List.of(own))
-                .anyMatch(process -> process.health().sealedEarly().isPresent());
-        boolean enough = voting + (sealed ? 0 : 1) >= cluster.quorum();
+        boolean down = answered(List.of(own))
+                .anyMatch(process -> process.health().sealedEarly().isPresent()
+                        || process.health().lacksMemory());
+        boolean enough = voting + (down ? 0 : 1) >= cluster.quorum();
         find(
                 "peers",
                 !enough ? Level.FAIL : voting < others.size() ? Level.WARN : Level.OK,

@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
  * @param active whether it has finished recovery
  * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
- * @param warmth absent only from the answer of an earlier release
+ * @param outgrown whether its peers have taken more entries than its heap holds. It is absent only from the answer
+ *     of an earlier release
+ * @param warmth the same
  * @param capacity the same
  * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early
  * @param clockAheadMs how far its clock is ahead of the median of those that it hears
@@ -33,6 +35,7 @@ public record Health(
         boolean active,
         boolean refilling,
         Optional<String> sealedEarly,
+        Optional<Boolean> outgrown,
         Optional<Warmth> warmth,
         Optional<Capacity> capacity,
         int voting,
@@ -42,6 +45,9 @@ public record Health(
         List<Neighbour> peers) {
     /** With only a quorum up, the fastest clock ends bidding, and a bid is timely until 250 ms before the close. */
     public static final Duration MAX_SKEW = Duration.ofMillis(100);
+
+    static final String OUTGROWN = "has too small a heap for what its peers have taken, and counts as down until those "
+            + "auctions end or it is started with more";
 
     /** Another process of the shard, with the reason if there is no connection to it. */
     public record Neighbour(int validator, boolean alive, boolean voting, Optional<String> problem) {}
@@ -68,6 +74,7 @@ public record Health(
                 self.active(),
                 validator.refilling(),
                 validator.sealedEarly(self.validator()).map(Listing::name),
+                Optional.of(validator.outgrown()),
                 Optional.of(warmth),
                 Optional.of(Capacity.ofThisProcess()),
                 voting.size(),
@@ -79,7 +86,7 @@ public record Health(
 
     /** Whether it can give receipts now, and another process may safely be restarted as far as this one goes. */
     public boolean ready() {
-        return active && !refilling && sealedEarly.isEmpty() && voting >= quorum;
+        return active && !refilling && sealedEarly.isEmpty() && !lacksMemory() && voting >= quorum;
     }
 
     /** "ready", or in a few words the first reason why it is not. */
@@ -88,6 +95,8 @@ public record Health(
             return "recovering";
         } else if (sealedEarly.isPresent()) {
             return "sealed early";
+        } else if (lacksMemory()) {
+            return "short of memory";
         } else if (voting < quorum) {
             return "without a quorum";
         }
@@ -97,6 +106,10 @@ public record Health(
     static String explainEarlySeal(String auction) {
         return "sealed auction %s before its close, as a fast clock makes it do, and counts as down until that close"
                 .formatted(auction);
+    }
+
+    public boolean lacksMemory() {
+        return outgrown.orElse(false);
     }
 
     public boolean skewed() {

@@ -105,6 +105,9 @@ public final class Monitor {
         if (now.sealedEarly().isPresent() && !now.sealedEarly().equals(before.sealedEarly())) {
             log.warn("it {}", Health.explainEarlySeal(now.sealedEarly().get()));
         }
+        if (now.lacksMemory() && !before.lacksMemory()) {
+            log.warn("it {}", Health.OUTGROWN);
+        }
         if (before.refilling() && !now.refilling()) {
             log.info("the store holds all that this process may once have held");
         }

@@ -15,6 +15,7 @@ class HealthTest {
         "true, true, false, 3, refilling",
         "true, true, false, 2, without a quorum",
         "true, false, true, 3, sealed early",
+        "true, false, false, 3, short of memory",
         "false, true, false, 0, recovering"
     })
     void onlyAReadyProcessIsCalledReady(boolean active, boolean refilling, boolean sealed, int voting, String state) {
@@ -28,6 +29,7 @@ class HealthTest {
                 active,
                 refilling,
                 sealedEarly,
+                Optional.of(state.equals("short of memory")),
                 Optional.empty(),
                 Optional.empty(),
                 voting,

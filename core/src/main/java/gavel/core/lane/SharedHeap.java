@@ -1,0 +1,17 @@
+package gavel.core.lane;
+
+/** What one auction's lanes must know of the heap that they share with other auctions. */
+public interface SharedHeap {
+    /** The room that a validator's lanes take in the other auctions, with its part of what all the lots take. */
+    int takenElsewhere(int owner);
+
+    /** Whether even certified batches must be done without, since there is no memory for them. */
+    boolean isExhausted();
+
+    Rooms rooms();
+
+    /** Whether this owner's stored batches are read into memory. */
+    default boolean loads(int owner) {
+        return true;
+    }
+}

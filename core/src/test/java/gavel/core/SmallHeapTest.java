@@ -1,0 +1,218 @@
+package gavel.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.lane.Limits;
+import gavel.core.lane.Sender;
+import gavel.core.message.LaneMessage;
+import gavel.core.message.Message;
+import gavel.core.refill.Refill;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
+class SmallHeapTest {
+    private static final TestCluster KEYS = TestCluster.of(4, 3, 1);
+    private static final int SMALL = 4;
+    private static final long HEAP_BYTES = 450_000;
+    private static final int LIMIT = Limits.entriesIn(HEAP_BYTES);
+    private static final int AT_A_PINCH = LIMIT + Limits.slackIn(HEAP_BYTES);
+    private static final int BIDS_IN_A_BATCH = 10;
+
+    private record Fetched(long atNs, LaneMessage.Fetch fetch) {}
+
+    private final Agenda agenda = new Agenda();
+    private final Random random = new Random(1);
+    private final SigningKey trader = SigningKey.generate(random);
+    private final Map<Integer, NetworkedHost> hosts = new TreeMap<>();
+    private final Map<Integer, Validator> up = new TreeMap<>();
+    private final List<Digest> auctions = new ArrayList<>();
+    private final List<Fetched> fetches = new ArrayList<>();
+    private Optional<Digest> heldBack = Optional.empty();
+
+    @BeforeEach
+    void begin() {
+        for (int validator = 1; validator <= SMALL; validator++) {
+            start(validator, VirtualHost.emptyDisk(), true);
+        }
+        agenda.runFor(Duration.ofSeconds(1));
+        order(new Instruction.Enrol(List.of(new Instruction.Enrolment("t", trader.verifyingKey(), Optional.empty()))));
+    }
+
+    @Test
+    void itHoldsOnlyWhatFitsAndCountsAsDownUntilTheAuctionEnds() {
+        Digest auction = list(1, Duration.ofSeconds(15));
+        bid(auction, LIMIT / 2);
+        assertThat(up.get(1).voting()).contains(SMALL);
+
+        bid(auction, 2 * LIMIT);
+        assertThat(up.get(SMALL).outgrown()).isTrue();
+        assertThat(up.values()).allMatch(validator -> !validator.voting().contains(SMALL));
+        stop();
+        start(SMALL, hosts.get(SMALL).disk, false);
+        assertThat(mostHeldDuring(Duration.ofSeconds(3))).isBetween(LIMIT / 2, AT_A_PINCH);
+
+        agenda.runFor(Duration.ofSeconds(20));
+        assertThat(up.get(SMALL).results().published(auction)).isPresent();
+        assertThat(up.get(1).voting()).contains(SMALL);
+    }
+
+    @Test
+    void afterAnAbsenceItHoldsNoMoreOfTheMissedAuctionsThanFitAndStillGetsThemAll() {
+        stop();
+        for (int day = 0; day < 3; day++) {
+            bid(list(1, Duration.ofSeconds(5)), 2 * LIMIT / 3);
+            agenda.runFor(Duration.ofSeconds(5));
+        }
+        start(SMALL, hosts.get(SMALL).disk, false);
+        mostHeldDuring(Duration.ofSeconds(2));
+
+        assertThat(mostHeldDuring(Duration.ofSeconds(30))).isLessThanOrEqualTo(LIMIT);
+        assertThat(auctions).allMatch(auction -> Refill.isWhole(hosts.get(SMALL), auction));
+    }
+
+    @Test
+    void besideAnOpenAuctionItRefillsASettledOneAnOwnerAtATime() {
+        Digest settled = list(1, Duration.ofSeconds(5));
+        bid(settled, 2 * LIMIT / 3);
+        agenda.runFor(Duration.ofSeconds(20));
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        stop();
+        // Or it would have the settled one before it knew the size of the other.
+        heldBack = Optional.of(settled);
+        start(SMALL, VirtualHost.emptyDisk(), false);
+        agenda.runFor(Duration.ofSeconds(15));
+        heldBack = Optional.empty();
+        fetches.clear();
+
+        assertThat(agenda.runUntil(Duration.ofSeconds(40), () -> Refill.isWhole(hosts.get(SMALL), settled)))
+                .isTrue();
+        Map<Integer, Long> firstAskedNs = new TreeMap<>();
+        fetches.stream()
+                .filter(asked -> asked.fetch().auction().equals(settled))
+                .forEach(asked ->
+                        firstAskedNs.putIfAbsent(asked.fetch().batch().lane().owner(), asked.atNs()));
+        assertThat(List.copyOf(firstAskedNs.values()))
+                .hasSize(3)
+                .doesNotHaveDuplicates()
+                .isSorted();
+        assertThat(agenda.runUntil(Duration.ofSeconds(5), () -> !up.get(SMALL).refilling()))
+                .isTrue();
+    }
+
+    @Test
+    void lotsCountAgainstItsLimit() {
+        list(LIMIT / 2, Duration.ofHours(1));
+        assertThat(up.get(SMALL).outgrown()).isFalse();
+        list(LIMIT, Duration.ofHours(1));
+        assertThat(up.get(SMALL).outgrown()).isTrue();
+    }
+
+    private int mostHeldDuring(Duration time) {
+        int most = 0;
+        for (long ms = 0; ms < time.toMillis(); ms += 10) {
+            agenda.runFor(Duration.ofMillis(10));
+            most = Math.max(most, auctions.stream().mapToInt(this::held).sum());
+        }
+        return most;
+    }
+
+    private int held(Digest auction) {
+        try {
+            return up.get(SMALL).heldBatches(auction, 0).stream()
+                    .mapToInt(batch -> batch.entries().count())
+                    .sum();
+        } catch (NoSuchElementException _) {
+            return 0;
+        }
+    }
+
+    private Digest list(int lots, Duration open) {
+        Listing listing = new Listing(
+                "day-" + auctions.size(),
+                agenda.nowNs() + open.toNanos(),
+                IntStream.range(0, lots)
+                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .toList());
+        auctions.add(listing.id(KEYS.cluster()));
+        Sealer sealer = new Sealer(KEYS.cluster(), auctions.getLast());
+        order(new Instruction.ListAuction(listing, sealer.reserves(Collections.nCopies(lots, Money.ZERO), random)));
+        return auctions.getLast();
+    }
+
+    /** In the lanes of the three large ones, in turn. */
+    private void bid(Digest auction, int bids) {
+        Sealer sealer = new Sealer(KEYS.cluster(), auction);
+        var draft = new Sealer.Draft(new Sealer.Bidder(trader, 0), 0, Money.ZERO, Money.ZERO, Optional.empty());
+        for (int batch = 0; batch < bids / BIDS_IN_A_BATCH; batch++) {
+            up.get(1 + batch % 3)
+                    .submit(
+                            auction,
+                            sealer.bids(Collections.nCopies(BIDS_IN_A_BATCH, draft), random),
+                            new Sender(1, true),
+                            _ -> {});
+            agenda.runFor(Duration.ofMillis(30));
+        }
+        agenda.runFor(Duration.ofSeconds(2));
+    }
+
+    private void order(Instruction instruction) {
+        up.get(1).log().submit(Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction));
+        agenda.runFor(Duration.ofSeconds(1));
+    }
+
+    private void stop() {
+        hosts.get(SMALL).crash();
+        up.remove(SMALL);
+    }
+
+    private void start(int number, NavigableMap<byte[], byte[]> disk, boolean isFirst) {
+        Peer self = new Peer(number, 0);
+        NetworkedHost host = new NetworkedHost(agenda, random, disk, (to, message) -> send(self, to, message));
+        host.heapBytes = number == SMALL ? HEAP_BYTES : Long.MAX_VALUE;
+        if (isFirst) {
+            Validator.genesis(host);
+        }
+        hosts.put(number, host);
+        up.put(
+                number,
+                new Validator(
+                        KEYS.cluster(),
+                        self,
+                        KEYS.identity(number),
+                        KEYS.shares().get(number - 1),
+                        host));
+        host.after(Duration.ZERO, up.get(number)::start);
+    }
+
+    private void send(Peer from, Peer to, Message message) {
+        if (from.validator() == SMALL && message instanceof LaneMessage.Fetch fetch) {
+            if (heldBack.equals(Optional.of(fetch.auction()))) {
+                return;
+            }
+            fetches.add(new Fetched(agenda.nowNs(), fetch));
+        }
+        agenda.after(
+                Duration.ofMillis(2),
+                () -> Optional.ofNullable(up.get(to.validator()))
+                        .ifPresent(validator -> validator.onMessage(from, message)));
+    }
+}
