@@ -13,6 +13,8 @@ its cents. `UnclearCells` marks what lies under a merge, and a marked cell is re
 **Options that lost.** Apache POI renders every format, but a rendering is not enough, since separators follow the reader's settings, and it would add megabytes to each command's start.
 Filling a merge is a guess: one amount beside two accounts may be meant for each or for both together.
 
+**The first fix refused too much,** as an independent model tester showed with a real spreadsheet: `1.200,-- €`, and units such as `€/MW/15min`. Those are read again.
+
 **Cost.** 1234.56 in a format with no decimals is now refused, where it was read as stored. A reference is still read as stored, so that a file sent before the upgrade names the same bids.
 
 **Test.** `ShownCellsTest`.

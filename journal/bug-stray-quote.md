@@ -11,4 +11,7 @@ if, without its quotes, two of its lines would each be a valid row.
 
 **A wrong first try** refused the row if any *later* line was a valid row. That refused a sound note of two lines whose second had a comma.
 
+**The second try was incomplete.** An independent model tester of the fix showed three files that still lost rows: the quote closed in another column, a row was short, or the quote opened in the header.
+Lines of any width now count, and so does the header. A sound note of several lines is refused if it holds a separator and two of its lines read as rows, since no reader can tell it from the slip.
+
 **Test.** `TypedTextTest.aQuoteThatTakesInOtherRowsIsRefused`.

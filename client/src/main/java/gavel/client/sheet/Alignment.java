@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Whether the cells of a line of text are under the headings that they were meant for. Text is typed, or written by
@@ -41,12 +42,20 @@ final class Alignment {
         if (tooWide) {
             throw new IllegalArgumentException("it has more cells than the header has names: " + quoting());
         }
-        if (line.unquoted().stream()
-                        .filter(inner -> reads.test(new Row(inner, columns)))
-                        .count()
-                > 1) {
-            throw new IllegalArgumentException("it opens a quote that takes in the rows below it: close the quote");
+        if (swallowed(line).count() > 1) {
+            throw new IllegalArgumentException("it " + CsvGrids.OPEN_QUOTE);
         }
+    }
+
+    /** For the header, and the titles above it. */
+    void checkHead(Grid.Line line) {
+        if (swallowed(line).anyMatch(Grid.Line::hasDigit)) {
+            throw new IllegalArgumentException("row " + line.number() + " " + CsvGrids.OPEN_QUOTE);
+        }
+    }
+
+    private Stream<Grid.Line> swallowed(Grid.Line line) {
+        return line.unquoted().stream().filter(inner -> reads.test(new Row(inner, columns)));
     }
 
     /** For a row that has been read, and so knows what each column holds. */

@@ -66,6 +66,10 @@ record CellFormat(String code, List<Look> looks) {
                     .toLowerCase(Locale.ROOT)
                     .replaceAll("[()+'’]", "")
                     .strip();
+            // A dash may stand for the cents.
+            unit = look.digits().endsWith(".") || unit.matches("[.,].*")
+                    ? unit.replaceFirst("^[.,]?[-–—]{1,2} ?", "")
+                    : unit;
             if (!EUROS.matcher(unit).matches() || !(isFixed(look) || isExponent(look))) {
                 throw refusal(stored, "as an amount in euros", "a number with two decimals");
             }

@@ -19,6 +19,9 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /** A text file, split at each separator that spreadsheets use. The header decides which is right. */
 final class CsvGrids {
+    static final String OPEN_QUOTE =
+            "opens a quote that seems to take in the rows below it: close the quote, or put the cell on one line";
+
     private CsvGrids() {}
 
     static List<Grid> of(byte[] file) throws IOException {
@@ -61,17 +64,17 @@ final class CsvGrids {
 
     private static Grid.Line line(CSVRecord row, String text, CSVFormat format) {
         List<Grid.Cell> cells = row.stream().map(Grid.Cell::of).toList();
-        if (row.stream().noneMatch(cell -> cell.contains("\n") || cell.contains("\r"))) {
+        String separator = format.getDelimiterString();
+        if (row.stream().noneMatch(cell -> (cell.contains("\n") || cell.contains("\r")) && cell.contains(separator))) {
             return new Grid.Line(row.getRecordNumber(), cells);
         }
         checkQuotes(row, text, format);
-        String separator = format.getDelimiterString();
         List<Grid.Line> unquoted = String.join(separator, row.values())
                 .lines()
                 .map(line -> new Grid.Line(
                         row.getRecordNumber(),
                         Stream.of(line.split(separator, -1)).map(Grid.Cell::of).toList()))
-                .filter(line -> line.cells().size() == cells.size())
+                .filter(line -> line.cells().size() > 1)
                 .toList();
         return new Grid.Line(row.getRecordNumber(), cells, unquoted);
     }
@@ -85,9 +88,7 @@ final class CsvGrids {
                     .iterator()
                     .next();
         } catch (IOException | UncheckedIOException e) {
-            throw new UncheckedIOException(new IOException(
-                    "row " + row.getRecordNumber() + " opens a quote that takes in the rows below it: close the quote",
-                    e));
+            throw new UncheckedIOException(new IOException("row " + row.getRecordNumber() + " " + OPEN_QUOTE, e));
         }
     }
 }

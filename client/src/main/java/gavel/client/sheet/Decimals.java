@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 public final class Decimals {
     /** Euros, perhaps for each MW or MWh. Thousands, cents and other currencies would change what the numbers mean. */
-    static final String EUROS = "(in )?(euros?|eur|€)(( ?/ ?| per )\\p{L}+){0,2}";
+    static final String EUROS = "(in )?(euros?|eur|€)(( ?/ ?| per )([0-9]* ?min|[\\p{L}·]+)){0,2}";
 
     private static final int MAX_LENGTH = 48;
     /** What most cells hold. It has one reading, and needs none of the slower patterns. */

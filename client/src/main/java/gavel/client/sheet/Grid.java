@@ -19,7 +19,7 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
     /**
      * A row, with the number that a spreadsheet shows beside it.
      *
-     * @param unquoted if a quoted cell has several lines, the rows of the same width that it would be without its quotes
+     * @param unquoted if a quoted cell has several lines and a separator, the rows that this would be without quotes
      */
     record Line(long number, List<Cell> cells, List<Line> unquoted) {
         Line(long number, List<Cell> cells) {
@@ -28,6 +28,10 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
 
         Cell cell(int column) {
             return column < cells.size() ? cells.get(column) : Cell.EMPTY;
+        }
+
+        boolean hasDigit() {
+            return cells.stream().flatMapToInt(cell -> cell.text().chars()).anyMatch(Character::isDigit);
         }
 
         boolean isEmpty() {

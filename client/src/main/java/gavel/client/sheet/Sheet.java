@@ -119,6 +119,11 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         Optional<Alignment> alignment = header.grid()
                 .separator()
                 .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads));
+        alignment.ifPresent(text -> {
+            try (Stream<Grid.Line> head = header.grid().lines().get()) {
+                head.limit(header.number()).forEach(text::checkHead);
+            }
+        });
         Totals totals = new Totals();
         String subject = layout.required().getFirst();
         for (Grid.Line line : lines) {
@@ -135,7 +140,7 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
                 totals.check(subject, name, row, isLast);
             } catch (IllegalArgumentException e) {
                 mistakes.add("row " + line.number() + (e instanceof Row.Fault ? ", " : ": ") + e.getMessage()
-                        + (line.number() == lines.getFirst().number() && hasNoDigit(line)
+                        + (line.number() == lines.getFirst().number() && !line.hasDigit()
                                 ? ". If this is a row of units, delete it: amounts are in euros"
                                 : ""));
             }
@@ -222,9 +227,5 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
                     body.isEmpty() ? "it has no rows below the header" : "it has more than " + MAX_ROWS + " rows");
         }
         return body;
-    }
-
-    private static boolean hasNoDigit(Grid.Line line) {
-        return line.cells().stream().flatMapToInt(cell -> cell.text().chars()).noneMatch(Character::isDigit);
     }
 }

@@ -77,6 +77,15 @@ class ShownCellsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {"#,##0.-- [$€-407]", "#,##0.\\-\\-\\ \"€\"", "0\",-\"", "0\" €/(MW·h)\"", "0\" €/MW/15min\""})
+    void wholeEurosMayHaveADashForTheCentsAndBeForAnyCapacity(String format) throws IOException {
+        assertThat(read(formatted(format, texts("a") + number("1200"))))
+                .extracting(Wish::amount)
+                .containsExactly(new Money(120000));
+    }
+
+    @ParameterizedTest
     @CsvSource({"1.1, #2, 1.10", "42, 0000, 0042", "42, #0, 42", "42, #3, 42", "1.1, #49, 1.1", "12345, 000, 12345"})
     void aNameIsReadAsShown(String value, String format, String shown) throws IOException {
         assertThat(read(formatted(format, number(value) + ONE)))

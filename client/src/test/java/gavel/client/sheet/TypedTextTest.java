@@ -50,6 +50,7 @@ class TypedTextTest {
             lot,amount,note/a,98,"Peak" hours          | a 98.00 -
             lot,note,amount/a,"two/lines, or so",98    | a 98.00 -
             lot,amount,note/a,98,"say/""when""/" /b,1, | a 98.00 - b 1.00 -
+            lot;"amount/(EUR)";note/a;98;              | a 98.00 -
             lot;amount/total;98                        | total 98.00 -
             lot;amount/a;1/total;98/b;2                | a 1.00 - total 98.00 - b 2.00 -
             """)
@@ -62,6 +63,9 @@ class TypedTextTest {
             lot,amount,reference/z,5,/a,1,"peak/b,2,base/c,3,"night" | row 3
             lot;amount;note/a;1;"peak/b;x;"Wind AG"                  | row 2
             lot;amount;note/z;5;same/a;1;"/b;2;"                     | row 3
+            lot;amount;note;item/a;1;"urgent;/b;2;;/c;3;;pipe 12"    | row 2
+            lot;amount;note;by/z;5;rent/a;1;"/b;2;";Anna             | row 3
+            lot;amount;"note/a;1;/b;2;pipe 12"/c;3;                  | row 1
             lot;note;amount/a;";1/b;";2                              | row 2
             """)
     void aQuoteThatTakesInOtherRowsIsRefused(String lines, String row) {
