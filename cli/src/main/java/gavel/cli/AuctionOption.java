@@ -132,7 +132,14 @@ public final class AuctionOption {
     }
 
     private AuctionInfo latestDue(Client client) {
-        return latestDue(all(client), Futures.await(client.reader().clockNs()));
+        AuctionInfo due = latestDue(all(client), Futures.await(client.reader().clockNs()));
+        if (due.hasEnded() && client.answersWithoutQuorum() > 0) {
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    "the validators hear no quorum, and may not know of an auction after %s. To see it all the same, give --auction %s"
+                            .formatted(due.name(), due.name()));
+        }
+        return due;
     }
 
     /**

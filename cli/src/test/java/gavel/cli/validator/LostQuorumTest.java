@@ -46,6 +46,7 @@ class LostQuorumTest {
         try (Administrator admin = new Administrator(folder)) {
             start(admin);
             Files.writeString(folder.resolve("accounts.csv"), admin.ok("account create hydro --dir @hydro"));
+            Files.writeString(folder.resolve("lots.csv"), "lot,reserve\nnorth,10\n");
             admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
             List<String> reads = List.of(
                     "auction list" + CLUSTER,
@@ -54,6 +55,8 @@ class LostQuorumTest {
                     "exchange payouts" + EXCHANGE);
             reads.forEach(admin::ok);
             admin.refused("auction lots --auction day" + CLUSTER, 1, "no auction day is listed");
+            admin.ok("exchange list @lots.csv --name eve --close +1h" + EXCHANGE);
+            admin.ok("exchange cancel eve --reason Storm" + EXCHANGE);
 
             admin.stop(config("a"), config("b"));
             for (String read : reads) {
@@ -62,6 +65,7 @@ class LostQuorumTest {
                 assertThat(ran.notes()).contains("may be out of date");
             }
             admin.refused("auction lots --auction day" + CLUSTER, 3, "as far as validators that hear no quorum know");
+            admin.refused("auction results" + CLUSTER, 3, "may not know of an auction after eve");
         }
     }
 
