@@ -15,6 +15,8 @@ import gavel.client.trader.UnknownBid;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +49,14 @@ abstract class Changing extends TraderAction {
 
     @Mixin
     TableOptions table;
+
+    private final Instant typed = Instant.now();
+
+    /** A command that is held up must not override one that was typed after it. */
+    @Override
+    final InstantSource given() {
+        return InstantSource.fixed(typed);
+    }
 
     abstract Instruction one(String bid);
 

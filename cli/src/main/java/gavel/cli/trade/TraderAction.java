@@ -14,7 +14,6 @@ import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,10 +42,12 @@ public abstract class TraderAction extends ClusterAction {
     @Mixin
     private FolderOption folder;
 
-    /** A command that is held up must not override one that was typed after it. */
-    private final Instant given = Instant.now();
-
     protected abstract Exit run(Client client, Trader trader) throws Exception;
+
+    /** When the trader's instructions date from. */
+    InstantSource given() {
+        return InstantSource.system();
+    }
 
     /** Finds the auction and gets ready to bid in it, while the caller reads its file. The result throws if that failed. */
     static Supplier<AuctionInfo> meanwhile(AuctionOption which, Client client, Trader trader) {
@@ -84,6 +85,6 @@ public abstract class TraderAction extends ClusterAction {
 
     @Override
     protected final Exit run(Client client) throws Exception {
-        return run(client, new Trader(client, folder.open(), InstantSource.fixed(given)));
+        return run(client, new Trader(client, folder.open(), given()));
     }
 }
