@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,42 @@ final class Life {
         REPLACE,
         WITHDRAW
     }
+
+    private enum Act {
+        ORDER,
+        REPEAT,
+        REPEAT_BID,
+        BACK_UP,
+        RESTORE,
+        RESEND,
+        LIST,
+        CHANGE_KEY,
+        MOVE_ON
+    }
+
+    private static final List<Act> USUAL = weighted(Map.of(
+            Act.ORDER,
+            12,
+            Act.REPEAT,
+            1,
+            Act.REPEAT_BID,
+            2,
+            Act.BACK_UP,
+            4,
+            Act.RESTORE,
+            6,
+            Act.RESEND,
+            1,
+            Act.LIST,
+            1,
+            Act.CHANGE_KEY,
+            1,
+            Act.MOVE_ON,
+            3));
+    private static final List<Act> AFTER_RESTORING =
+            weighted(Map.of(Act.ORDER, 6, Act.REPEAT_BID, 3, Act.RESEND, 2, Act.LIST, 1));
+    private static final List<Act> IN_DOUBT =
+            weighted(Map.of(Act.ORDER, 2, Act.REPEAT, 1, Act.BACK_UP, 2, Act.RESEND, 4, Act.LIST, 1));
 
     /** @param euros what is to stand */
     private record Order(Verb verb, String lot, String euros, String line) {}
@@ -100,24 +137,36 @@ final class Life {
         return account;
     }
 
+    /** A trader tends to stay with one lot, and what it does next depends on what has just happened. */
     void live(int steps) throws IOException {
         findAuctions();
+        String lot = pick(LOTS);
+        Act act = Act.ORDER;
         for (int step = 0; step < steps; step++) {
-            String lot = pick(LOTS);
-            int dice = random.nextInt(100);
-            if (dice < 50) {
-                give(newOrder(lot), fault());
-            } else if (dice < 64 && !given.isEmpty()) {
-                give(random.nextBoolean() ? given.getLast() : pick(given), fault());
-            } else if (dice < 73) {
-                story.add("backs up");
-                backup = Market.copy(folder);
-            } else if (dice < 85) {
-                restore();
-            } else if (dice < 97) {
-                resendOrList(lot);
-            } else {
-                changeKey();
+            String on = lot;
+            List<Order> earlier =
+                    given.stream().filter(order -> order.lot().equals(on)).toList();
+            boolean restored = act == Act.RESTORE;
+            act = pick(restored ? AFTER_RESTORING : inDoubt.containsKey(lot) ? IN_DOUBT : USUAL);
+            switch (act) {
+                case ORDER -> give(newOrder(lot), fault(restored));
+                case REPEAT -> give(earlier.isEmpty() ? newOrder(lot) : earlier.getLast(), fault(false));
+                case REPEAT_BID ->
+                    give(
+                            earlier.reversed().stream()
+                                    .filter(order -> order.verb() == Verb.PLACE)
+                                    .findFirst()
+                                    .orElse(newOrder(lot)),
+                            fault(false));
+                case BACK_UP -> {
+                    story.add("backs up");
+                    backup = Market.copy(folder);
+                }
+                case RESTORE -> restore();
+                case RESEND -> resend(auctionName(lot));
+                case LIST -> list(lot);
+                case CHANGE_KEY -> changeKey();
+                case MOVE_ON -> lot = pick(LOTS);
             }
             checkBook();
         }
@@ -125,7 +174,7 @@ final class Life {
 
     void afterPostponement() throws IOException {
         findAuctions();
-        if (random.nextInt(3) == 0) {
+        if (random.nextBoolean()) {
             restore();
         }
         Ran ran = run("bid again --auction " + DAY);
@@ -178,8 +227,8 @@ final class Life {
         return new Order(Verb.WITHDRAW, lot, NOTHING, "bid withdraw " + which + auction);
     }
 
-    private Fault fault() {
-        return random.nextInt(5) < 3 ? Fault.NONE : pick(List.of(Fault.values()));
+    private Fault fault(boolean likely) {
+        return likely || random.nextInt(3) == 0 ? pick(List.of(Fault.values())) : Fault.NONE;
     }
 
     private void give(Order order, Fault fault) throws IOException {
@@ -222,30 +271,30 @@ final class Life {
         }
     }
 
-    private void resendOrList(String lot) {
-        String auction = auctionName(lot);
-        if (random.nextInt(4) > 0) {
-            story.add("resends in " + auction);
-            seen.clear();
-            Bids bids = new Trader(client, AccountFolder.open(folder)).bids(auctions.get(auction));
-            try {
-                Market.weather.calmly(() -> {
-                    bids.resend(Progress.NONE);
-                    return bids;
-                });
-            } catch (ClusterException e) {
-                story.add("    " + e.getMessage());
-                return;
-            }
-            if (!bids.hasUnfinished()) {
-                Map.copyOf(inDoubt).forEach((changed, euros) -> {
-                    if (auctionName(changed).equals(auction)) {
-                        believe(changed, euros);
-                    }
-                });
-            }
+    private void resend(String auction) {
+        story.add("resends in " + auction);
+        seen.clear();
+        Bids bids = new Trader(client, AccountFolder.open(folder)).bids(auctions.get(auction));
+        try {
+            Market.weather.calmly(() -> {
+                bids.resend(Progress.NONE);
+                return bids;
+            });
+        } catch (ClusterException e) {
+            story.add("    " + e.getMessage());
             return;
         }
+        if (!bids.hasUnfinished()) {
+            Map.copyOf(inDoubt).forEach((lot, euros) -> {
+                if (auctionName(lot).equals(auction)) {
+                    believe(lot, euros);
+                }
+            });
+        }
+    }
+
+    private void list(String lot) {
+        String auction = auctionName(lot);
         Ran ran = run("bid list --json --auction " + auction);
         if (ran.exit() == 0 && !ran.out().contains("unconfirmed")) {
             List<String> shown = Json.decode(JsonNode.class, ran.out())
@@ -357,6 +406,12 @@ final class Life {
 
     private String story() {
         return String.join("\n", story);
+    }
+
+    private static List<Act> weighted(Map<Act, Integer> weights) {
+        return Stream.of(Act.values())
+                .flatMap(act -> Collections.nCopies(weights.getOrDefault(act, 0), act).stream())
+                .toList();
     }
 
     private <T> T pick(List<T> options) {

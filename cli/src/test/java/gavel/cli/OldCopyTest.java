@@ -51,6 +51,13 @@ class OldCopyTest extends Market {
     }
 
     @Test
+    void aRevisionThatTheOtherCopyHasUsedIsRaisedWithoutWaitingForAnAnswer() throws IOException {
+        ok("bid replace north 190 --account %s", behind("tied"));
+        weather.withoutReceipts(() -> run("bid replace north 90"));
+        assertThat(lastSealed().entry().revision(0)).isEqualTo(2);
+    }
+
+    @Test
     void aPriceIsLoweredThoughAllFundsAreInUse() throws IOException {
         open("spent");
         ok("bid place south 100 --deposit 10000");
