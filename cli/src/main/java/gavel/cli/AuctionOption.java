@@ -5,18 +5,19 @@ import gavel.client.Futures;
 import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which auction a command is about. Where there is only one that makes sense, it need not be named. */
 public final class AuctionOption {
-    private static final Comparator<AuctionInfo> BY_CLOSE =
-            Comparator.comparingLong(AuctionInfo::closeNs).thenComparing(auction -> auction.stage() != Stage.CANCELLED);
-
     @Option(
             names = "--auction",
             paramLabel = "NAME",
@@ -144,18 +145,25 @@ public final class AuctionOption {
 
     /**
      * The auction whose close came last, even if it is still sealed or was cancelled: an earlier one's figures would pass
-     * for its own. A postponed one stands for the auction that took its place.
+     * for its own. A postponed one stands for the auction that took its place, from the earlier of their closes.
      */
     static AuctionInfo latestDue(List<AuctionInfo> all, long nowNs) {
-        AuctionInfo due = all.stream()
-                .filter(auction -> hasClosed(auction) || auction.closeNs() <= nowNs)
-                .reduce((one, next) -> BY_CLOSE.compare(next, one) >= 0 ? next : one)
+        record Due(long closeNs, AuctionInfo auction) {}
+        Map<String, AuctionInfo> nextOfName = new HashMap<>();
+        List<Due> latestFirst = new ArrayList<>();
+        for (AuctionInfo listed : all.reversed()) {
+            AuctionInfo auction =
+                    listed.stage() == Stage.CANCELLED ? nextOfName.getOrDefault(listed.name(), listed) : listed;
+            nextOfName.put(listed.name(), auction);
+            latestFirst.add(new Due(Math.min(listed.closeNs(), auction.closeNs()), auction));
+        }
+        Comparator<Due> byClose = Comparator.comparingLong(Due::closeNs)
+                .thenComparing(due -> due.auction().stage() != Stage.CANCELLED);
+        return latestFirst.stream()
+                .filter(due -> hasClosed(due.auction()) || due.closeNs() <= nowNs)
+                .reduce(BinaryOperator.maxBy(byClose))
+                .map(Due::auction)
                 .orElse(all.getLast());
-        return all.stream()
-                .dropWhile(auction -> !auction.equals(due))
-                .filter(auction -> auction.name().equals(due.name()) && auction.stage() != Stage.CANCELLED)
-                .findFirst()
-                .orElse(due);
     }
 
     private static boolean hasClosed(AuctionInfo auction) {

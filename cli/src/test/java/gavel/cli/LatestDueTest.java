@@ -37,6 +37,17 @@ class LatestDueTest {
     }
 
     @Test
+    void aCloseThatWasCorrectedToAnEarlierOneHidesNothingOnceItHasPassed() {
+        AuctionInfo wrong = auction("monday", 50, Stage.CANCELLED);
+        AuctionInfo stillWrong = auction("monday", 51, Stage.CANCELLED);
+        AuctionInfo settled = auction("tuesday", 35, Stage.SETTLED);
+        for (AuctionInfo right : List.of(MONDAY, auction("monday", 11, Stage.CANCELLED))) {
+            assertThat(AuctionOption.latestDue(List.of(wrong, stillWrong, right, settled), 52))
+                    .isEqualTo(settled);
+        }
+    }
+
+    @Test
     void anOlderAuctionThatSettledLastHidesNothing() {
         AuctionInfo settled = auction("tuesday", 35, Stage.SETTLED);
         assertThat(AuctionOption.latestDue(List.of(settled, MONDAY), 36)).isEqualTo(settled);
