@@ -65,10 +65,15 @@ final class CsvGrids {
     private static Grid.Line line(CSVRecord row, String text, CSVFormat format) {
         List<Grid.Cell> cells = row.stream().map(Grid.Cell::of).toList();
         String separator = format.getDelimiterString();
-        if (row.stream().noneMatch(cell -> (cell.contains("\n") || cell.contains("\r")) && cell.contains(separator))) {
+        List<String> tall = row.stream()
+                .filter(cell -> cell.contains("\n") || cell.contains("\r"))
+                .toList();
+        if (!tall.isEmpty()) {
+            checkQuotes(row, text, format);
+        }
+        if (tall.stream().noneMatch(cell -> cell.contains(separator))) {
             return new Grid.Line(row.getRecordNumber(), cells);
         }
-        checkQuotes(row, text, format);
         List<Grid.Line> unquoted = String.join(separator, row.values())
                 .lines()
                 .map(line -> new Grid.Line(

@@ -66,6 +66,7 @@ class TypedTextTest {
             lot;amount;note;item/a;1;"urgent;/b;2;;/c;3;;pipe 12"    | row 2
             lot;amount;note;by/z;5;rent/a;1;"/b;2;";Anna             | row 3
             lot;amount;"note/a;1;/b;2;pipe 12"/c;3;                  | row 1
+            lot;amount;note;by/a;1;"peak/"b";2                       | row 2
             lot;note;amount/a;";1/b;";2                              | row 2
             """)
     void aQuoteThatTakesInOtherRowsIsRefused(String lines, String row) {
