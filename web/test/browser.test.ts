@@ -165,6 +165,20 @@ test("a board whose validator has gone silent says so once, and no longer claims
   await board.close();
 });
 
+test("a board whose validator is back no longer says that it is not answering", async () => {
+  const board = await market.open(`${market.board()}#/auctions/${tomorrow}`);
+  await board.route("**/result?*", (route) => route.abort());
+  await board.reload();
+  await see(board, "Trying again");
+  // An answer that the validator may put off never comes.
+  await board.route("**/result?*", (route) =>
+    route.request().url().endsWith("waitMs=0") ? route.continue() : undefined,
+  );
+  await board.waitForRequest("**/result?waitMs=10000");
+  assert.equal(await board.getByText("not answering").count(), 0);
+  await board.close();
+});
+
 test("a dead validator's board does not say what has happened since the close", async (t) => {
   const signal = await market.freezer([4]);
   t.after(() => signal("SIGCONT"));

@@ -1,12 +1,10 @@
 /** The desk on a bad day: outages, slips, the last second, a postponement, an old folder and an archive. */
 import assert from "node:assert/strict";
-import { cpSync } from "node:fs";
-import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
-import { PHONE, row, see } from "./pages.ts";
+import { button, change, choice, PHONE, press, row, see, type } from "./pages.ts";
 
 const LONG = "W".repeat(64);
 const ODD = ["<b>x</b>", "DE-LU>FR 00:00-01:00", "a/b#?%&", "__proto__", "Tromsø"];
@@ -19,23 +17,7 @@ let address: string;
 let first: Hex;
 let second: Hex;
 
-const button = (page: Page, name: string | RegExp) => page.getByRole("button", { name, exact: true });
-const press = (page: Page, name: string | RegExp) => button(page, name).click();
-const change = (page: Page, lot: string) => press(page, new RegExp(`Change the bid .* on ${lot}`));
-const choice = (page: Page) => page.getByRole("combobox", { name: "Auction" });
-
-async function openAt(auction: Hex, at = address): Promise<Page> {
-  const page = await market.open(at);
-  await choice(page).selectOption(auction);
-  await see(page, "Your bids");
-  return page;
-}
-
-async function type(page: Page, lot: string, amount: string) {
-  await page.getByLabel("Lot", { exact: true }).fill(lot);
-  await page.getByLabel("Amount", { exact: true }).fill(amount);
-  await press(page, "Preview");
-}
+const openAt = (auction: Hex, at = address) => market.openAt(auction, at);
 
 const upload = (page: Page, ...lines: string[]) =>
   page.getByLabel("Drop a CSV").setInputFiles(market.file("bids.csv", ["lot,amount", ...lines]));
@@ -47,7 +29,7 @@ async function send(page: Page, ...lines: string[]) {
 }
 
 const place = (account: string, auction: Hex, lot: string, amount: string) =>
-  market.gavel("bid", "place", lot, amount, "--account", account, "--auction", auction);
+  market.bid(account, auction, "place", lot, amount);
 
 /** Whether all of it lies between the window's edges, and is not cut off by a table that scrolls. */
 const isInView = (part: Locator, way: "across" | "down") =>
@@ -181,8 +163,7 @@ test("a refusal at the close stays on the page, and so does a preview that was n
 test("a desk on an old copy of the folder says what it lacks, and all that was won", async () => {
   const auction = await market.list("copied", "+35s", LOTS);
   await place("solar", auction, "north", "1100");
-  const copy = join(market.dir, "backup", "solar");
-  cpSync(join(market.dir, "solar"), copy, { recursive: true });
+  const copy = market.backUp("solar");
   await place("solar", auction, "south", "1200");
   const desk = await openAt(auction, await market.desk(copy));
   await see(desk, "1 bid in this auction that this folder does not have, on south");
@@ -192,8 +173,7 @@ test("a desk on an old copy of the folder says what it lacks, and all that was w
 
 test("a desk on an old copy withdraws a bid that the copy lacks", async () => {
   const auction = await market.list("lacking", "+1h", LOTS);
-  const copy = join(market.dir, "older", "solar");
-  cpSync(join(market.dir, "solar"), copy, { recursive: true });
+  const copy = market.backUp("solar");
   await place("solar", auction, "south", "1200");
   const desk = await openAt(auction, await market.desk(copy));
   desk.on("dialog", (question) => question.accept());

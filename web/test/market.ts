@@ -1,7 +1,8 @@
 /** A real cluster in a temporary folder, driven through the gavel command, and a real browser. */
 import assert from "node:assert/strict";
 import { type ChildProcess, execFile, spawn } from "node:child_process";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { once } from "node:events";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -10,6 +11,7 @@ import { promisify } from "node:util";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 import { Client, Cluster, type Hex, readSeed, Sealer, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
+import { choice, see } from "./pages.ts";
 
 const GAVEL = resolve(import.meta.dirname, "../../gavel");
 const BROWSERS = [
@@ -30,7 +32,7 @@ export class Market {
     GAVEL_CLUSTER: join(this.dir, "gavel-cluster/validator-1/cluster.json"),
     GAVEL_EXCHANGE_KEY: join(this.dir, "gavel-cluster/exchange.key"),
   };
-  private readonly desks: ChildProcess[] = [];
+  private readonly desks: { folder: string; child: ChildProcess }[] = [];
   private browser: Promise<Browser> | undefined;
 
   async gavel(...args: string[]): Promise<string> {
@@ -80,6 +82,25 @@ export class Market {
     return (await this.client.auction(name)).id;
   }
 
+  /** A `gavel bid` command. */
+  bid(folder: string, auction: Hex, ...args: string[]): Promise<string> {
+    return this.gavel("bid", ...args, "--account", folder, "--auction", auction);
+  }
+
+  /** Copies the account's folder as it is now, and returns the copy. */
+  backUp(account: string): string {
+    const copy = mkdtempSync(join(this.dir, "backup-"));
+    cpSync(join(this.dir, account), copy, { recursive: true });
+    return copy;
+  }
+
+  async killDesk(account: string): Promise<void> {
+    const desk = this.desks.findLast(({ folder }) => folder === account);
+    assert.ok(desk);
+    desk.child.kill("SIGKILL");
+    await once(desk.child, "exit");
+  }
+
   /** Starts the account's desk, and returns the address that it prints. */
   async desk(account: string): Promise<string> {
     const desk = spawn(GAVEL, ["desk", "--account", account], {
@@ -87,7 +108,7 @@ export class Market {
       env: this.env,
       stdio: ["ignore", "pipe", "pipe"],
     });
-    this.desks.push(desk);
+    this.desks.push({ folder: account, child: desk });
     desk.stderr.on("data", (text) => /Exception/.test(text) && this.faults.push(String(text)));
     assert.ok(desk.stdout);
     for await (const line of createInterface(desk.stdout)) {
@@ -148,10 +169,17 @@ export class Market {
     return page;
   }
 
+  async openAt(auction: Hex, desk: string): Promise<Page> {
+    const page = await this.open(desk);
+    await choice(page).selectOption(auction);
+    await see(page, "Your bids in");
+    return page;
+  }
+
   async close(): Promise<void> {
     await (await this.browser)?.close();
-    for (const desk of this.desks) {
-      desk.kill();
+    for (const { child } of this.desks) {
+      child.kill();
     }
     if (existsSync(this.env.GAVEL_CLUSTER)) {
       await this.gavel("cluster", "down");

@@ -5,7 +5,7 @@ import { Figures, Pill, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { Day, Quorum } from "./day.tsx";
 import { auctionLink, lotLink } from "./links.ts";
-import { mayHaveResult, OutOfDate, Trouble, useProved, WAIT_MS } from "./proved.tsx";
+import { mayHaveResult, OutOfDate, Trouble, useProved } from "./proved.tsx";
 import type { Pulse, Source } from "./source.ts";
 
 type Line = Listing["lots"][number] & { position: number; result: LotResult | undefined };
@@ -60,7 +60,7 @@ function Totals({ results, quorum }: { results: LotResult[]; quorum: number }) {
 
 export function AuctionPage({ source: { cluster, validator }, pulse, auction }: AuctionProps) {
   const listing = useProved(auction.id, true, () => validator.listing(auction.id));
-  const results = useProved(auction.id, mayHaveResult(auction), () => validator.result(auction.id, WAIT_MS));
+  const results = useProved(auction.id, mayHaveResult(auction), (waitMs) => validator.result(auction.id, waitMs));
   const lines = listing.value?.lots.map((lot, position) => ({ ...lot, position, result: results.value?.[position] }));
   const name: Column<Line> = {
     heading: "Lot",

@@ -8,7 +8,7 @@ import { Day } from "./day.tsx";
 import { bestFirst, whyItEnded } from "./explain.ts";
 import { auctionLink } from "./links.ts";
 import { Plot } from "./plot.tsx";
-import { mayHaveResult, Trouble, useProved, WAIT_MS } from "./proved.tsx";
+import { mayHaveResult, Trouble, useProved } from "./proved.tsx";
 import type { Source } from "./source.ts";
 
 const SLOT_DIGITS = 12;
@@ -70,8 +70,8 @@ function Outcome({ source: { cluster, validator }, lot }: { source: Source; lot:
 export function LotPage({ source, pulse, auction, lot }: AuctionProps & { lot: number }) {
   const { cluster, validator } = source;
   const exists = lot < auction.lots;
-  const proved = useProved(`${auction.id} ${lot}`, exists && mayHaveResult(auction), () =>
-    validator.lot(auction.id, lot, WAIT_MS),
+  const proved = useProved(`${auction.id} ${lot}`, exists && mayHaveResult(auction), (waitMs) =>
+    validator.lot(auction.id, lot, waitMs),
   );
   const sealed = auction.stage !== "settled" && !proved.value;
   const listing = useProved(auction.id, sealed, () => validator.listing(auction.id));

@@ -6,13 +6,14 @@ import { type Polled, usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 
 const PAUSE_MS = 1_000;
-export const WAIT_MS = 10_000;
+const WAIT_MS = 10_000;
 
 /** Asks for something that never changes, until it has come and has verified. */
-export function useProved<T>(key: string, wanted: boolean, ask: () => Promise<T | undefined>): Polled<T> {
+export function useProved<T>(key: string, wanted: boolean, ask: (waitMs: number) => Promise<T | undefined>): Polled<T> {
   return usePoll(
     `${key} ${wanted}`,
-    async () => (wanted ? ask() : undefined),
+    // After a failure a long wait would leave the error on the page, though the validator is back.
+    async (failed) => (wanted ? ask(failed ? 0 : WAIT_MS) : undefined),
     PAUSE_MS,
     () => true,
   );

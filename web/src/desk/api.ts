@@ -9,15 +9,27 @@ export interface Auction {
   reason?: string;
 }
 
-export interface Overview {
+/** What the desk last heard, which it can tell without any validator. */
+export interface Heard {
   account: string;
+  /** The validators' time. */
+  clockNs: string;
+  auctions: Auction[];
+  board: string;
+}
+
+export interface Funds {
   suspended: boolean;
   free: string;
   held: string;
   charged: string;
-  clockNs: string;
-  auctions: Auction[];
-  board: string;
+  /** The cluster that has the account now. */
+  handedOverTo?: Hex;
+}
+
+export interface Overview {
+  heard: Heard;
+  funds: Funds;
 }
 
 export interface Wish {
@@ -36,13 +48,30 @@ export interface Planned {
   wish: Wish;
   deposit: string;
   repeat: boolean;
-  /** The standing bids on its lot that have another amount. */
+  /** The other standing bids on its lot. */
   beside: OwnBid[];
+  besideUnknown: UnknownBid[];
 }
 
 export interface Preview {
   bids: Planned[];
   ignored: string[];
+  /** The folder lacks some of the account's entries. */
+  oldCopy: boolean;
+}
+
+export interface Placed {
+  bids: OwnBid[];
+  repeats: number;
+  /** Why the states of the repeats may be out of date. */
+  doubt?: string;
+}
+
+/** What a postponement has still to bring to the new listing. */
+export interface Offer {
+  unplaced: number;
+  /** One has a `remedy` if the trader can have it placed all the same. */
+  leftOut: { lot: string; amount?: string; reference: string; why: string; remedy?: string }[];
 }
 
 export interface OwnBid {
@@ -62,10 +91,18 @@ export interface OwnBid {
   objection?: Reason;
 }
 
+export interface Withdrawal {
+  /** Every form of the bid. */
+  bids: Hex[];
+  state: "pending" | "confirmed" | "failed";
+  reason?: Reason;
+}
+
 export interface Stored {
   bids: OwnBid[];
   /** The account's bids that its folder lacks. */
   unknown: UnknownBid[];
+  remarks: { withdrawals: Withdrawal[]; replaced: Hex[]; heldBack: Hex[] };
 }
 
 export type UnknownBid = Pick<OwnBid, "slot" | "lot" | "deposit" | "state">;
@@ -96,6 +133,8 @@ export interface Won {
 export class Refusal extends Error {}
 
 const REFUSED = 409;
+const UNDER_WAY = 202;
+const UNDER_WAY_MS = 200;
 
 export interface Sending {
   done: number;
@@ -104,6 +143,9 @@ export interface Sending {
 
 /** Whether it counts, or may. */
 export const stands = ({ state }: Pick<OwnBid, "state">) => state === "acknowledged" || state === "unconfirmed";
+
+export const withdrawalsByBid = ({ remarks }: Stored) =>
+  new Map(remarks.withdrawals.flatMap((withdrawal) => withdrawal.bids.map((slot) => [slot, withdrawal] as const)));
 
 export const cents = (money: string) => BigInt(money.replace(".", ""));
 
@@ -116,10 +158,11 @@ function token(): string {
   return sessionStorage.getItem("token") ?? "";
 }
 
+/** A browser has six connections to a host, and a question that waits for validators must not keep one from an instruction. */
 async function call<T>(path: string, body?: object): Promise<T> {
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${token()}` },
+    headers: { authorization: `Bearer ${token()}`, prefer: "respond-async" },
     body: body instanceof Blob ? body : JSON.stringify(body),
   }).catch((cause) => {
     throw new Error("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
@@ -127,6 +170,10 @@ async function call<T>(path: string, body?: object): Promise<T> {
     });
   });
   const answer = await reply.json();
+  if (reply.status === UNDER_WAY) {
+    await new Promise((resume) => setTimeout(resume, UNDER_WAY_MS));
+    return call(`answers/${answer.ticket}`);
+  }
   if (!reply.ok) {
     throw new (reply.status === REFUSED ? Refusal : Error)(answer.detail);
   }
@@ -134,6 +181,7 @@ async function call<T>(path: string, body?: object): Promise<T> {
 }
 
 export const overview = () => call<Overview>("overview");
+export const heard = () => call<Heard>("heard");
 export const pulse = (name: string) => call<Pulse>(`pulse?name=${encodeURIComponent(name)}`);
 export const sending = () => call<Sending>("sending");
 
@@ -145,23 +193,23 @@ export function auctionApi(auction: Hex) {
     stored: () => call<Stored>(at("bids")),
     refresh: () => call<Stored>(at("refresh"), {}),
     winnings: () => call<Won[]>(at("winnings")),
-    standing: () => call<Wish[]>(at("standing")),
-    previewWishes: (wishes: Wish[], force: boolean) => call<Preview>(at("preview-wishes", force), { wishes }),
+    offer: () => call<Offer>(at("offer")),
+    previewAgain: (leftOutToo: boolean, force: boolean) =>
+      call<Preview>(`${at("preview-again", force)}&leftOut=${leftOutToo}`, {}),
     previewTyped: (typed: object, force: boolean) => call<Preview>(at("preview", force), typed),
     previewFile: (file: File, force: boolean) =>
       call<Preview>(`${at("preview-file", force)}&name=${encodeURIComponent(file.name)}`, file),
-    place: (wishes: Wish[], force: boolean, further: boolean) =>
-      call<{ bids: OwnBid[]; repeats: number }>(`${at("place", force)}&further=${further}`, { wishes }),
+    place: ({ bids, oldCopy }: Preview, force: boolean, further: boolean) =>
+      call<Placed>(at("place", force), {
+        wishes: bids.map(({ wish }) => wish),
+        beside: further ? bids.flatMap((bid) => [...bid.beside, ...bid.besideUnknown].map(({ slot }) => slot)) : [],
+        oldCopy,
+      }),
     replace: (slot: Hex, typed: object, force: boolean) => call<OwnBid>(at("replace", force), { ...typed, slot }),
-    withdraw: (slot: Hex) => call<OwnBid>(at("withdraw"), { slot }),
+    withdraw: (slots: Hex[]) => call<Stored>(at("withdraw"), { slots }),
     previewChanges: (kind: "replacing" | "withdrawing", file: File, force: boolean) =>
       call<ChangePreview>(`${at(`preview-${kind}`, force)}&name=${encodeURIComponent(file.name)}`, file),
-    replaceAll: (changes: PlannedChange[], force: boolean) =>
-      call<OwnBid[]>(at("replace-all", force), {
-        changes: changes.map(({ slot, to, newDeposit }) => ({ slot, to, newDeposit })),
-      }),
-    withdrawAll: (bids: { slot: Hex }[]) =>
-      call<Stored>(at("withdraw-all"), { changes: bids.map(({ slot }) => ({ slot })) }),
+    replaceAll: (changes: PlannedChange[], force: boolean) => call<OwnBid[]>(at("replace-all", force), { changes }),
   };
 }
 

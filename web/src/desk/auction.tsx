@@ -12,25 +12,32 @@ const STAGES = { open: "open", closed: "closed", unlocked: "closed", settled: "s
 
 export const hasEnded = ({ stage }: Auction) => stage === "settled" || stage === "cancelled";
 
-/** Once shown, an auction stays until the trader picks another, across reloads too. Between two open ones it never guesses. */
-export function useChoice(auctions: Auction[]): [Auction | undefined, (id: string) => void] {
-  const [chosen, choose] = useState(sessionStorage.getItem("auction"));
+/**
+ * Once shown, an auction stays until the trader picks another, across reloads too. Between two open ones it never guesses.
+ *
+ * @param current whether the list is. What an old one suggests is not kept
+ */
+export function useChoice(auctions: Auction[], current: boolean): [Auction | undefined, (id: string) => void] {
+  const [chosen, setChosen] = useState(sessionStorage.getItem("auction"));
+  const choose = (id: string) => {
+    sessionStorage.setItem("auction", id);
+    setChosen(id);
+  };
   const open = auctions.filter(({ stage }) => stage === "open");
   const auction =
     auctions.find(({ id }) => id === chosen) ?? (open.length > 1 ? undefined : (open[0] ?? auctions.at(-1)));
   useEffect(() => {
-    if (auction) {
-      sessionStorage.setItem("auction", auction.id);
+    if (auction && current) {
       choose(auction.id);
     }
-  }, [auction?.id]);
+  }, [auction?.id, current]);
   return [auction, choose];
 }
 
-/** The cancelled auction that this one was listed in place of. */
-export function postponedTo(auction: Auction, auctions: Auction[]): Auction | undefined {
-  const before = auctions.slice(0, auctions.indexOf(auction)).findLast(({ name }) => name === auction.name);
-  return before?.stage === "cancelled" ? before : undefined;
+/** The cancelled listings that this one takes the place of. */
+export function cancelledBefore(auction: Auction, auctions: Auction[]): Auction[] {
+  const before = auctions.slice(0, auctions.indexOf(auction)).filter(({ name }) => name === auction.name);
+  return before.slice(before.findLastIndex(({ stage }) => stage !== "cancelled") + 1);
 }
 
 /** Whether the validators have a quorum. It calls `onNews` when one says that the auction was cancelled or listed again. */
@@ -113,7 +120,7 @@ export function AuctionCard({ auctions, auction, clockAheadMs, onChoose, onEnd }
 export function OpenAuctions(props: { auctions: Auction[]; shown: Auction | undefined; onChoose(id: string): void }) {
   const { auctions, shown, onChoose } = props;
   const open = auctions.filter(({ stage }) => stage === "open");
-  const again = shown && open.find((auction) => postponedTo(auction, auctions) === shown);
+  const again = shown && open.find((auction) => cancelledBefore(auction, auctions).includes(shown));
   return (again ? [again] : open).map(({ id, name, closeNs }) => (
     <Notice key={id} tone={again ? "wait" : "plain"}>
       <div class="bar">

@@ -2,7 +2,7 @@
 import { money, stamp } from "../ui/format.ts";
 import { ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Auction, cents, type OwnBid, stands, type Won } from "./api.ts";
+import { type Auction, cents, type OwnBid, type Stored, stands, type Won } from "./api.ts";
 
 const STATES: Record<OwnBid["state"], [string, Tone]> = {
   unconfirmed: ["No receipt yet", "wait"],
@@ -13,6 +13,8 @@ const STATES: Record<OwnBid["state"], [string, Tone]> = {
   revealed: ["Revealed", "plain"],
   excluded: ["Not counted", "bad"],
 };
+
+const HELD_BACK: [string, Tone] = ["Held back", "bad"];
 
 /** `winners` holds the slots that won, once the result has been read. */
 function describe(bid: OwnBid, { stage }: Auction, winners: Set<string> | undefined): [string, Tone] {
@@ -36,19 +38,28 @@ function describe(bid: OwnBid, { stage }: Auction, winners: Set<string> | undefi
     const pending = bid.pending ? `, ${bid.pending} pending` : "";
     return [own + pending + (bid.objection ? ` (${bid.objection.replaceAll("_", " ")})` : ""), "wait"];
   }
+  if (bid.rank && bid.state === "unconfirmed") {
+    return ["Receipt, not compared yet", "wait"];
+  }
   return bid.changeRefusal ? [`${own}, change refused`, "wait"] : [own, tone];
 }
 
 interface Props {
   auction: Auction;
-  bids: OwnBid[];
+  stored: Stored;
+  /** Whether a quorum has said what the folder lacks. */
+  compared: boolean;
   winnings: Won[] | undefined;
   onChange(bid: OwnBid): void;
 }
 
-export function Bids({ auction, bids, winnings, onChange }: Props) {
+export function Bids({ auction, stored: { bids, unknown, remarks }, compared, winnings, onChange }: Props) {
   const winners = winnings && new Set(winnings.map(({ slot }) => slot));
-  const state = (bid: OwnBid) => describe(bid, auction, winners);
+  const remarked = new Map<string, [string, Tone]>([
+    ...remarks.replaced.map((slot) => [slot, STATES.replaced] as const),
+    ...remarks.heldBack.map((slot) => [slot, HELD_BACK] as const),
+  ]);
+  const state = (bid: OwnBid) => remarked.get(bid.slot) ?? describe(bid, auction, winners);
   const columns: Column<OwnBid>[] = [
     { heading: "Lot", wraps: true, cell: (bid) => bid.lot },
     { heading: "Amount", numeric: true, cell: (bid) => money(cents(bid.amount)) },
@@ -78,7 +89,11 @@ export function Bids({ auction, bids, winnings, onChange }: Props) {
       rows={bids.toReversed().sort((a, b) => won(b) - won(a))}
       columns={auction.stage === "open" ? [...columns, change] : columns}
       search={{ label: "Search your bids", text: (bid) => `${bid.lot} ${bid.reference} ${state(bid)[0]}` }}
-      empty="You have no bids in this auction."
+      empty={
+        compared && unknown.length === 0
+          ? "You have no bids in this auction."
+          : "This folder has no bids in this auction."
+      }
     />
   );
 }

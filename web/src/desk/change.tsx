@@ -3,7 +3,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { message, money } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
 import { type Auction, auctionApi, cents, type OwnBid } from "./api.ts";
-import type { Sent } from "./report.tsx";
+import { type Sent, withdraw } from "./report.tsx";
 import { fieldsOf, Mistakes, useTask } from "./task.tsx";
 
 interface Props {
@@ -20,11 +20,11 @@ export function Change({ auction, bid, onSent, onClose }: Props) {
   const [typed, setTyped] = useState({});
   const [asked, setAsked] = useState<OwnBid["pending"]>();
   useEffect(() => dialog.current?.showModal(), []);
-  const change = (type: "replacement" | "withdrawal", request: () => Promise<OwnBid>) =>
+  const change = (type: "replacement" | "withdrawal", request: () => Promise<Sent>) =>
     task.run(async () => {
       setAsked(type);
       try {
-        onSent({ type, bid: await request() });
+        onSent(await request());
         dialog.current?.close();
       } catch (error) {
         if (!dialog.current?.open) {
@@ -35,7 +35,7 @@ export function Change({ auction, bid, onSent, onClose }: Props) {
     });
   const replace = (fields: object, force: boolean) => {
     setTyped(fields);
-    void change("replacement", () => api.replace(bid.slot, fields, force));
+    void change("replacement", async () => ({ type: "replacement", bid: await api.replace(bid.slot, fields, force) }));
   };
   const underWay = task.busy ? asked : bid.pending;
   return (
@@ -69,7 +69,11 @@ export function Change({ auction, bid, onSent, onClose }: Props) {
           <button type="submit" class="primary" disabled={task.busy}>
             Replace
           </button>
-          <button type="button" disabled={task.busy} onClick={() => change("withdrawal", () => api.withdraw(bid.slot))}>
+          <button
+            type="button"
+            disabled={task.busy}
+            onClick={() => change("withdrawal", () => withdraw(auction, [bid], bid))}
+          >
             Withdraw
           </button>
           <button type="button" onClick={() => dialog.current?.close()}>

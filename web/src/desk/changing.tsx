@@ -5,7 +5,7 @@ import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, auctionApi, type ChangePreview, cents, type PlannedChange } from "./api.ts";
 import { Progress } from "./preview.tsx";
-import type { Sent } from "./report.tsx";
+import { type Sent, withdraw } from "./report.tsx";
 import { Answer, Mistakes, useTask } from "./task.tsx";
 
 type Kind = "replacing" | "withdrawing";
@@ -35,6 +35,7 @@ interface PreviewProps {
 
 function Previewed({ auction, kind, preview: { changes, ignored }, busy, onSend, onCancel }: PreviewProps) {
   const fresh = changes.filter(({ repeat }) => !repeat);
+  const sent = kind === "replacing" ? fresh : changes;
   const total = (side: "from" | "to") => money(sum(fresh.map((change) => cents(change[side] ?? "0"))));
   const top = useRef<HTMLElement>(null);
   useEffect(() => top.current?.focus(), []);
@@ -50,8 +51,8 @@ function Previewed({ auction, kind, preview: { changes, ignored }, busy, onSend,
           <Progress />
         ) : (
           <div class="buttons">
-            <button type="button" class="primary" onClick={onSend}>
-              {kind === "replacing" ? "Re-price" : "Withdraw"} {count(changes.length, "bid")}
+            <button type="button" class="primary" disabled={sent.length === 0} onClick={onSend}>
+              {kind === "replacing" ? "Re-price" : "Withdraw"} {count(sent.length, "bid")}
             </button>
             <button type="button" onClick={onCancel}>
               Cancel
@@ -100,7 +101,7 @@ export function Changing({ auction, offered, onSent, onChange }: Props) {
               repeats: 0,
               replacing: true,
             }
-          : { type: "withdrawals", ...(await api.withdrawAll(changes).finally(onChange)) },
+          : await withdraw(auction, changes).finally(onChange),
       );
       setPending(undefined);
     });

@@ -2,10 +2,10 @@ import "./desk.css";
 import { render } from "preact";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { message, money, toMs } from "../ui/format.ts";
-import { usePoll } from "../ui/hooks.ts";
+import { useAfter, usePoll } from "../ui/hooks.ts";
 import { Figures, Notice } from "../ui/parts.tsx";
-import { cents, type Overview, overview } from "./api.ts";
-import { AuctionCard, OpenAuctions, postponedTo, useChoice, useQuorum } from "./auction.tsx";
+import { cents, type Funds, type Heard, heard, overview } from "./api.ts";
+import { AuctionCard, cancelledBefore, OpenAuctions, useChoice, useQuorum } from "./auction.tsx";
 import { Trading } from "./trading.tsx";
 
 /** An overview takes the word of 2q - n validators, and thousands of desks may be open. */
@@ -13,22 +13,35 @@ const OVERVIEW_MS = 60_000;
 /** Validators count a deposit as held a moment after its receipt. */
 const HELD_AFTER_MS = 2_000;
 const RETRY_MS = 5_000;
+/** How long the page waits for the validators before it shows what the desk last heard. */
+const HEARD_AFTER_MS = 2_000;
 
-type Seen = Overview & { clockAheadMs: number };
+type Seen = Heard & { clockAheadMs: number; funds?: Funds };
+
+const timed = (said: Heard): Seen => ({ ...said, clockAheadMs: toMs(BigInt(said.clockNs)) - Date.now() });
 
 async function look(): Promise<Seen> {
-  const seen = await overview();
-  return { ...seen, clockAheadMs: toMs(BigInt(seen.clockNs)) - Date.now() };
+  const { heard, funds } = await overview();
+  return { ...timed(heard), funds };
 }
 
+const recall = async () => timed(await heard());
+
 function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onChange(): void }) {
-  const { auctions } = seen;
-  const [auction, choose] = useChoice(auctions);
+  const { auctions, funds } = seen;
+  const figure = (name: "free" | "held" | "charged") => (funds ? money(cents(funds[name])) : "Not known");
+  const [auction, choose] = useChoice(auctions, funds !== undefined);
   const quorum = useQuorum(auction, auctions, onChange);
   return (
     <>
       <h1>{seen.account}</h1>
-      {seen.suspended && <Notice tone="wait">The exchange has suspended this account from later auctions.</Notice>}
+      {funds?.handedOverTo && (
+        <Notice tone="bad">
+          This cluster has handed over to another, so these funds are old and no auction will be listed here. Start the
+          desk again with the new cluster's file.
+        </Notice>
+      )}
+      {funds?.suspended && <Notice tone="wait">The exchange has suspended this account from later auctions.</Notice>}
       {!quorum && (
         <Notice tone="bad">
           The validators have lost their quorum, or this machine cannot reach them. Until that ends, no bid or change
@@ -46,9 +59,9 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
         <section class="card funds" aria-label="Funds">
           <Figures
             figures={{
-              Free: money(cents(seen.free)),
-              "Held as deposits": money(cents(seen.held)),
-              "Charged so far": money(cents(seen.charged)),
+              Free: figure("free"),
+              "Held as deposits": figure("held"),
+              "Charged so far": figure("charged"),
             }}
           />
         </section>
@@ -58,7 +71,7 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
         <Trading
           key={auction.id}
           auction={auction}
-          postponed={postponedTo(auction, auctions)}
+          postponed={cancelledBefore(auction, auctions).length > 0}
           changes={changes}
           onChange={onChange}
         />
@@ -69,7 +82,10 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
 
 function Desk() {
   const [changes, setChanges] = useState(0);
-  const { value: seen, error } = usePoll("overview", look, OVERVIEW_MS, undefined, changes);
+  const { value: current, error } = usePoll("overview", look, OVERVIEW_MS, undefined, changes);
+  const { value: recalled } = usePoll("heard", recall, RETRY_MS, () => true);
+  const slow = useAfter("overview", HEARD_AFTER_MS);
+  const seen = current ?? (slow && recalled?.auctions.length ? recalled : undefined);
   const refresh = useCallback(() => setChanges((before) => before + 1), []);
   useEffect(() => {
     addEventListener("focus", refresh);
@@ -102,6 +118,9 @@ function Desk() {
           <Notice tone="bad">
             {seen ? "Your funds and the auctions may be out of date" : "Your account cannot be shown"}: {message(error)}
           </Notice>
+        )}
+        {error === undefined && slow && !current && (
+          <Notice tone="wait">Waiting for the validators.{seen && " The auctions may be out of date."}</Notice>
         )}
         {seen && <Account seen={seen} changes={changes} onChange={changed} />}
       </main>

@@ -2,8 +2,8 @@
 import { useEffect, useState } from "preact/hooks";
 import { count } from "../ui/format.ts";
 import { usePoll } from "../ui/hooks.ts";
-import { Notice } from "../ui/parts.tsx";
-import { type Auction, auctionApi, type Preview, type Wish } from "./api.ts";
+import { Again } from "./again.tsx";
+import { type Auction, auctionApi, type Preview } from "./api.ts";
 import { Previewed } from "./preview.tsx";
 import type { Sent } from "./report.tsx";
 import { Answer, fieldsOf, Mistakes, useTask } from "./task.tsx";
@@ -99,31 +99,18 @@ function Dropping({ onFile }: { onFile(file: File): void }) {
   );
 }
 
-/** Offers the bids of the cancelled auction that this one takes the place of. */
-function Again({ cancelled, onChosen }: { cancelled: Auction; onChosen(wishes: Wish[]): void }) {
-  const wishes = usePoll(cancelled.id, auctionApi(cancelled.id).standing, 2_000, () => true).value ?? [];
-  return wishes.length === 0 ? null : (
-    <Notice tone="wait">
-      <div class="bar">
-        <p>You had {count(wishes.length, "bid")} in the listing that was cancelled. None counts in this one.</p>
-        <button type="button" onClick={() => onChosen(wishes)}>
-          Preview them again
-        </button>
-      </div>
-    </Notice>
-  );
-}
-
 interface Props {
   auction: Auction;
-  /** The cancelled auction whose bids to offer. */
-  postponed: Auction | undefined;
+  /** Whether it takes the place of a cancelled listing. */
+  postponed: boolean;
+  /** How many bids the folder has in it. */
+  bids: number;
   onSent(sent: Sent | undefined): void;
   onChange(): void;
 }
 
 /** It outlives the close, so that the answer to a bid in the last second stays on the page. */
-export function Placing({ auction, postponed, onSent, onChange }: Props) {
+export function Placing({ auction, postponed, bids, onSent, onChange }: Props) {
   const api = auctionApi(auction.id);
   const open = auction.stage === "open";
   const task = useTask();
@@ -142,8 +129,7 @@ export function Placing({ auction, postponed, onSent, onChange }: Props) {
   };
   const send = (plan: Preview, force: boolean, further: boolean) =>
     task.run(async () => {
-      const wishes = plan.bids.map((bid) => bid.wish);
-      onSent({ type: "placed", ...(await api.place(wishes, force, further).finally(onChange)) });
+      onSent({ type: "placed", ...(await api.place(plan, force, further).finally(onChange)) });
       setPending(undefined);
       setRound(round + 1);
     });
@@ -165,7 +151,11 @@ export function Placing({ auction, postponed, onSent, onChange }: Props) {
         </Answer>
       )}
       {open && postponed && !pending && (
-        <Again cancelled={postponed} onChosen={(wishes) => preview((force) => api.previewWishes(wishes, force))} />
+        <Again
+          auction={auction}
+          bids={bids}
+          onChosen={(leftOutToo) => preview((force) => api.previewAgain(leftOutToo, force))}
+        />
       )}
       {open && (
         <div hidden={pending !== undefined}>

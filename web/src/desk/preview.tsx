@@ -6,13 +6,15 @@ import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, cents, type Planned, type Preview, sending } from "./api.ts";
 
-const isFurther = ({ beside }: Planned) => beside.length > 0;
+const isFurther = ({ beside, besideUnknown }: Planned) => beside.length + besideUnknown.length > 0;
 
-function Note({ bid: { repeat, beside } }: { bid: Planned }) {
-  const [first] = beside;
+function Note({ bid: { repeat, beside, besideUnknown } }: { bid: Planned }) {
+  const [first, ...rest] = [
+    ...beside.map(({ amount }) => `your ${money(cents(amount))}`),
+    ...besideUnknown.map(() => "a bid from another copy"),
+  ];
   if (first) {
-    const more = beside.length > 1 ? ` and ${number(beside.length - 1)} more` : "";
-    return <Pill tone="bad">{`Beside your ${money(cents(first.amount))}${more}`}</Pill>;
+    return <Pill tone="bad">{`Beside ${first}${rest.length > 0 ? ` and ${number(rest.length)} more` : ""}`}</Pill>;
   }
   return repeat ? <Pill tone="wait">Given before</Pill> : "New";
 }
@@ -44,7 +46,7 @@ interface Props {
   onCancel(): void;
 }
 
-export function Previewed({ auction, preview: { bids, ignored }, busy, onSend, onCancel }: Props) {
+export function Previewed({ auction, preview: { bids, ignored, oldCopy }, busy, onSend, onCancel }: Props) {
   const fresh = bids.filter((bid) => !bid.repeat);
   const further = bids.filter(isFurther);
   const [furtherMeant, setFurtherMeant] = useState(false);
@@ -66,11 +68,14 @@ export function Previewed({ auction, preview: { bids, ignored }, busy, onSend, o
           }}
         />
         {ignored.length > 0 && <Notice tone="wait">Columns not used: {ignored.join(", ")}</Notice>}
+        {oldCopy && (
+          <Notice tone="wait">This folder is an old copy, and lacks some of the account's bids or changes.</Notice>
+        )}
         {further.length > 0 && (
           <Notice tone="bad">
-            You already bid another amount on {count(new Set(further.map(({ wish }) => wish.lot)).size, "lot")} here.
-            Sending does not correct it: both bids would stand, and if you win you pay the higher. To correct an amount,
-            cancel this and press Change beside the old bid.
+            You already have a bid on {count(new Set(further.map(({ wish }) => wish.lot)).size, "lot")} here. Sending
+            does not correct it: both bids would stand, and if you win you pay the higher. To correct an amount, cancel
+            this and press Change beside the old bid.
             <label>
               <input
                 type="checkbox"

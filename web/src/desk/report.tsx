@@ -1,17 +1,31 @@
 /** What came of the trader's last instruction. One that had no receipt is followed until it has an answer. */
-import type { Reason } from "../client/index.ts";
+import type { Hex, Reason } from "../client/index.ts";
 import { count, money, number } from "../ui/format.ts";
 import type { Tone } from "../ui/parts.tsx";
-import { type Auction, cents, type OwnBid, type Stored } from "./api.ts";
+import {
+  type Auction,
+  auctionApi,
+  cents,
+  type OwnBid,
+  type Placed,
+  type Stored,
+  type Withdrawal,
+  withdrawalsByBid,
+} from "./api.ts";
 import { Answer } from "./task.tsx";
 
 export type Sent =
-  | { type: "placed"; bids: OwnBid[]; repeats: number; replacing?: boolean }
-  | ({ type: "withdrawals" } & Stored)
+  | ({ type: "placed"; replacing?: boolean } & Placed)
+  /** `named` is for one bid whose amount the folder has. */
+  | { type: "withdrawals"; slots: Hex[]; named: OwnBid | undefined; stored: Stored }
   /** `bid` is the new one. */
   | { type: "replacement"; bid: OwnBid }
-  | { type: "withdrawal"; bid: OwnBid }
   | { type: "failed"; message: string };
+
+export async function withdraw(auction: Auction, bids: { slot: Hex }[], named?: OwnBid): Promise<Sent> {
+  const slots = bids.map(({ slot }) => slot);
+  return { type: "withdrawals", slots, named, stored: await auctionApi(auction.id).withdraw(slots) };
+}
 
 type Words = [string, Tone];
 
@@ -21,77 +35,104 @@ const REASONS: Partial<Record<Reason, string>> = {
 };
 
 const why = (reason: Reason) => REASONS[reason] ?? reason.replaceAll("_", " ");
-const counts = ({ state }: OwnBid) => state === "acknowledged" || state === "revealed";
+const isGone = ({ state, status }: OwnBid) =>
+  state === "withdrawn" || state === "replaced" || status === "withdrawn" || status === "void";
+const counts = (bid: OwnBid) => (bid.state === "acknowledged" || bid.state === "revealed") && !isGone(bid);
 
-function placed(auction: Auction, bids: OwnBid[], repeats: number, replacing = false): Words {
+/** To follow a count. */
+function because(reasons: (Reason | undefined)[], lead = ""): string {
+  const distinct = [...new Set(reasons.flatMap((reason) => (reason ? [why(reason)] : [])))];
+  return distinct.length === 0 ? "" : ` (${lead}${distinct.join("; ")})`;
+}
+
+const soFar = (objections: (Reason | undefined)[]) => because(objections, "not taken so far: ");
+
+function placed(auction: Auction, { bids, repeats, doubt }: Placed, replacing = false): Words {
   const inState = (...states: OwnBid["state"][]) => bids.filter((bid) => states.includes(bid.state)).length;
   const [saved, refused, doubtful] = [bids.filter(counts).length, inState("refused"), inState("unconfirmed")];
-  const [gone, excluded] = [inState("withdrawn", "replaced"), inState("excluded")];
-  const reasons = new Set(bids.flatMap(({ refusal }) => (refusal ? [why(refusal)] : [])));
+  const [gone, excluded] = [bids.filter(isGone).length, inState("excluded")];
+  const unsure = repeats > 0 && doubt !== undefined;
   const sentences = [
     `${replacing ? "Re-priced" : "Sealed"} in ${auction.name}, with a verified receipt: ${number(saved)} of ${count(bids.length, "bid")}.`,
     repeats > 0 && `Given before, and not placed twice: ${number(repeats)}.`,
-    gone > 0 && `Since withdrawn or replaced: ${number(gone)}. To place one anew, give it another reference.`,
-    refused > 0 && `Refused: ${number(refused)} (${[...reasons].join("; ")}).`,
+    unsure && `Those may have been changed since: ${doubt}.`,
+    gone > 0 && `Since withdrawn or replaced: ${number(gone)}.`,
+    gone > 0 && repeats > 0 && "To place one anew, give it another reference.",
+    refused > 0 && `Refused: ${number(refused)}${because(bids.map(({ refusal }) => refusal))}.`,
     refused > 0 && replacing && "Those bids keep their old amounts.",
     excluded > 0 && `Not stored before the close, and not counted: ${number(excluded)}.`,
-    doubtful > 0 && `No receipt yet: ${number(doubtful)}.`,
+    doubtful > 0 && `No receipt yet: ${number(doubtful)}${soFar(bids.map(({ objection }) => objection))}.`,
   ];
-  const tone = refused + excluded > 0 ? "bad" : saved === bids.length ? "good" : "wait";
+  const tone = refused + excluded > 0 ? "bad" : saved === bids.length && !unsure ? "good" : "wait";
   return [sentences.filter(Boolean).join(" "), tone];
 }
 
-function changed(auction: Auction, type: "replacement" | "withdrawal", bid: OwnBid): Words {
-  const what = `The ${type} ${type === "withdrawal" ? "of" : "at"} ${money(cents(bid.amount))} on ${bid.lot} in ${auction.name}`;
-  const refusal = type === "withdrawal" ? bid.changeRefusal : bid.refusal;
-  if (type === "withdrawal" ? bid.state === "withdrawn" || bid.status === "withdrawn" : counts(bid)) {
-    return [`${what} has a verified receipt.`, "good"];
+type Outcome = Pick<Withdrawal, "state" | "reason">;
+
+function changed(auction: Auction, lead: string, bid: OwnBid, { state, reason }: Outcome): Words {
+  const what = `${lead} ${money(cents(bid.amount))} on ${bid.lot} in ${auction.name}`;
+  switch (state) {
+    case "confirmed":
+      return [`${what} has a verified receipt.`, "good"];
+    case "pending":
+      return [`${what} has no receipt yet${soFar([reason])}.`, "wait"];
+    case "failed":
+      return reason
+        ? [`${what} was refused (${why(reason)}). The old bid is unchanged.`, "bad"]
+        : [`${what} did not take effect. The table shows what did.`, "bad"];
   }
-  if (refusal) {
-    return [`${what} was refused (${why(refusal)}). The old bid is unchanged.`, "bad"];
-  }
-  return bid.state === "unconfirmed"
-    ? [`${what} has no receipt yet.`, "wait"]
-    : [`${what} did not take effect. The table shows what did.`, "bad"];
 }
 
-function withdrawn(auction: Auction, bids: Pick<OwnBid, "state" | "status" | "changeRefusal">[]): Words {
-  const left = bids.filter(
-    ({ state, status }) => state !== "withdrawn" && state !== "replaced" && status !== "withdrawn",
-  );
-  const doubtful = left.filter(({ state }) => state === "unconfirmed").length;
-  const reasons = new Set(left.flatMap(({ changeRefusal }) => (changeRefusal ? [` (${why(changeRefusal)})`] : [])));
+function replaced(auction: Auction, bid: OwnBid): Words {
+  if (isGone(bid)) {
+    return [`Another change has overridden the replacement on ${bid.lot} in ${auction.name}. See the table.`, "wait"];
+  }
+  const state = counts(bid) ? "confirmed" : bid.state === "unconfirmed" ? "pending" : "failed";
+  return changed(auction, "The replacement at", bid, { state, reason: bid.refusal ?? bid.objection });
+}
+
+function withdrawn(auction: Auction, outcomes: Outcome[]): Words {
+  const reasons = (wanted: Outcome["state"]) =>
+    outcomes.filter(({ state }) => state === wanted).map(({ reason }) => reason);
+  const [confirmed, failed, pending] = [reasons("confirmed"), reasons("failed"), reasons("pending")];
   const sentences = [
-    `Withdrawn in ${auction.name}, with a verified receipt: ${number(bids.length - left.length)} of ${count(bids.length, "bid")}.`,
-    left.length > doubtful && `Not withdrawn: ${number(left.length - doubtful)}${[...reasons].join("")}.`,
-    doubtful > 0 && `No receipt yet: ${number(doubtful)}.`,
+    `Withdrawn in ${auction.name}, with a verified receipt: ${number(confirmed.length)} of ${count(outcomes.length, "bid")}.`,
+    failed.length > 0 && `Not withdrawn: ${number(failed.length)}${because(failed)}.`,
+    pending.length > 0 && `No receipt yet: ${number(pending.length)}${soFar(pending)}.`,
   ];
-  return [sentences.filter(Boolean).join(" "), left.length > doubtful ? "bad" : doubtful > 0 ? "wait" : "good"];
+  return [sentences.filter(Boolean).join(" "), failed.length > 0 ? "bad" : pending.length > 0 ? "wait" : "good"];
 }
 
-function words(auction: Auction, sent: Sent, stored: OwnBid[]): Words {
-  const now = new Map(stored.map((bid) => [bid.slot, bid]));
-  // The table may be a moment behind the answer, and must not take a receipt back.
+function words(auction: Auction, sent: Sent, since: Stored | undefined): Words {
+  const now = new Map(since?.bids.map((bid) => [bid.slot, bid]));
+  // A refusal says why, which the result does not.
   const latest = (bid: OwnBid) => {
-    const row = now.get(bid.slot);
-    return row && (bid.state === "unconfirmed" || row.status) ? row : bid;
+    const row = now.get(bid.slot) ?? bid;
+    return bid.refusal && row.state === "excluded" ? bid : row;
   };
   switch (sent.type) {
     case "failed":
       return [sent.message, "bad"];
     case "placed":
-      return placed(auction, sent.bids.map(latest), sent.repeats, sent.replacing);
-    case "withdrawals":
-      return withdrawn(auction, [...sent.bids.map(latest), ...sent.unknown]);
-    default:
-      return changed(auction, sent.type, latest(sent.bid));
+      return placed(auction, { ...sent, bids: sent.bids.map(latest) }, sent.replacing);
+    case "replacement":
+      return replaced(auction, latest(sent.bid));
+    case "withdrawals": {
+      // A bid's own state will not do, since a replaced bid is out whatever came of the withdrawal.
+      const withdrawals = withdrawalsByBid(since ?? sent.stored);
+      const outcome = (slot: Hex): Outcome => withdrawals.get(slot) ?? { state: "failed" };
+      return sent.named
+        ? changed(auction, "The withdrawal of", sent.named, outcome(sent.named.slot))
+        : withdrawn(auction, sent.slots.map(outcome));
+    }
   }
 }
 
-export function Report({ auction, sent, stored }: { auction: Auction; sent: Sent; stored: OwnBid[] }) {
+/** `since` is the folder, if it has been read since the answer came. */
+export function Report({ auction, sent, since }: { auction: Auction; sent: Sent; since: Stored | undefined }) {
   // A cancellation voids every receipt and ends every doubt, which leaves only a refusal to tell.
   const cancelled = auction.stage === "cancelled";
-  const [text, tone] = words(auction, sent, cancelled ? [] : stored);
+  const [text, tone] = words(auction, sent, cancelled ? undefined : since);
   return cancelled && tone !== "bad" ? null : (
     <Answer tone={tone} about={sent}>
       {text}

@@ -31,6 +31,8 @@ export function Answer({ tone, about, children }: { tone: Tone; about: unknown; 
   );
 }
 
+export const isForceable = (mistake: string) => mistake.includes("force it if you mean it");
+
 /** What was wrong. A slip that may be meant can be forced, one attempt at a time. */
 export function Mistakes({ error, onForce }: { error: string | undefined; onForce?: () => void }) {
   if (error === undefined) {
@@ -40,7 +42,7 @@ export function Mistakes({ error, onForce }: { error: string | undefined; onForc
     <Answer tone="bad" about={error}>
       <div class="bar">
         <p>{error.replace(/^(nothing|the)\b/, (word) => word.charAt(0).toUpperCase() + word.slice(1))}</p>
-        {onForce && error.includes("force it if you mean it") && (
+        {onForce && isForceable(error) && (
           <button type="button" onClick={onForce}>
             I mean it
           </button>

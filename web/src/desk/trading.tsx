@@ -1,7 +1,7 @@
 /** All that the account does in one auction. */
 import { useEffect, useRef, useState } from "preact/hooks";
 import { count, message, money, sum } from "../ui/format.ts";
-import { usePoll } from "../ui/hooks.ts";
+import { useAfter, usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { Table } from "../ui/table.tsx";
 import { type Auction, auctionApi, cents, type OwnBid, Refusal, type Stored, stands, type Won } from "./api.ts";
@@ -15,6 +15,9 @@ import { Report, type Sent } from "./report.tsx";
 
 /** The bids are on this machine. */
 const BIDS_MS = 2_000;
+/** A comparison takes the word of a quorum. */
+const COMPARE_MS = 60_000;
+const SLOW_MS = 2_000;
 const RETRY_MS = 5_000;
 const MOST_NAMED = 5;
 
@@ -47,17 +50,25 @@ function Winnings({ winnings, bids }: { winnings: Won[]; bids: OwnBid[] }) {
 }
 
 /** What is not certain about the bids of an auction that has not ended. */
-function Doubts({ stored: { bids, unknown } }: { stored: Stored }) {
+function Doubts({ stored: { bids, unknown, remarks } }: { stored: Stored }) {
+  const heldBack = new Set(remarks.heldBack);
+  const due = bids.filter(({ slot, state }) => state === "unconfirmed" && !heldBack.has(slot));
+  const changing = due.some(({ pending }) => pending) || remarks.withdrawals.some(({ state }) => state === "pending");
   const missing = unknown.filter(stands);
   const lots = [...new Set(missing.map(({ lot }) => lot))];
   return (
     <>
-      {bids.some(({ state, pending }) => state === "unconfirmed" || pending) && (
+      {(due.length > 0 || changing) && (
         <Notice tone="wait">
-          {bids.some(({ pending }) => pending) && "A bid whose change is pending may still win at its old amount. "}
-          {bids.some(({ state, rank }) => state === "unconfirmed" && !rank) &&
-            "A bid with no receipt may or may not count. "}
+          {changing && "A bid whose change is pending may still win at its old amount. "}
+          {due.some(({ rank }) => !rank) && "A bid with no receipt may or may not count. "}
           While the desk runs, it sends what has no receipt again until the close. After that, the result will tell.
+        </Notice>
+      )}
+      {heldBack.size > 0 && (
+        <Notice tone="bad">
+          Held back and not sent: {count(heldBack.size, "bid")} that another copy of the folder may have placed.
+          Withdraw what you do not want, and give the rest again.
         </Notice>
       )}
       {missing.length > 0 && (
@@ -72,34 +83,44 @@ function Doubts({ stored: { bids, unknown } }: { stored: Stored }) {
   );
 }
 
-/** Asks the cluster about the bids once in each stage, and again only if it could not answer. */
-function useRefresh({ id, stage }: Auction) {
+/** Asks the cluster about the bids in each stage, and now and then until the end, since another copy may be in use. */
+function useRefresh(auction: Auction) {
   const ask = () =>
-    auctionApi(id)
+    auctionApi(auction.id)
       .refresh()
       .then(
         () => ({ refusal: undefined }),
         (error) => (error instanceof Refusal ? { refusal: error } : Promise.reject(error)),
       );
-  const { value, error } = usePoll(`${id} ${stage}`, ask, RETRY_MS, () => true);
-  return { done: value !== undefined, error: value?.refusal ?? error };
+  const key = `${auction.id} ${auction.stage}`;
+  const { value, error } = usePoll(
+    key,
+    ask,
+    (failed) => (failed ? RETRY_MS : COMPARE_MS),
+    () => hasEnded(auction),
+  );
+  const slow = useAfter(key, SLOW_MS) && value === undefined;
+  const failure = value?.refusal ?? error;
+  return { done: value !== undefined, error: failure, overdue: slow || failure !== undefined };
 }
 
 interface Props {
   auction: Auction;
-  postponed: Auction | undefined;
+  postponed: boolean;
   changes: number;
   onChange(): void;
 }
 
 export function Trading({ auction, postponed, changes, onChange }: Props) {
   const api = auctionApi(auction.id);
-  const [sent, setSent] = useState<Sent>();
+  const [last, setLast] = useState<{ sent: Sent; atMs: number }>();
+  const setSent = (sent: Sent | undefined) => setLast(sent && { sent, atMs: performance.now() });
   const [changing, setChanging] = useState<string>();
   const [settled, ended] = [auction.stage === "settled", hasEnded(auction)];
   const refreshed = useRefresh(auction);
   const nudge = changes + Number(refreshed.done);
-  const { value: stored, error } = usePoll(auction.id, api.stored, BIDS_MS, () => ended && refreshed.done, nudge);
+  const read = async () => ({ askedMs: performance.now(), ...(await api.stored()) });
+  const { value: stored, error } = usePoll(auction.id, read, BIDS_MS, () => ended && refreshed.done, nudge);
   const askWinnings = async () => (settled ? api.winnings() : null);
   const won = usePoll(`${auction.id} ${settled}`, askWinnings, RETRY_MS, () => true);
   const bids = stored?.bids ?? [];
@@ -110,7 +131,7 @@ export function Trading({ auction, postponed, changes, onChange }: Props) {
   };
 
   // Receipts also come by themselves, and then the funds have changed.
-  const doubts = bids.filter(({ state }) => state === "unconfirmed").length;
+  const doubts = [...bids, ...(stored?.unknown ?? [])].filter(({ state }) => state === "unconfirmed").length;
   const doubtsBefore = useRef(0);
   useEffect(() => {
     if (doubts < doubtsBefore.current) {
@@ -121,18 +142,26 @@ export function Trading({ auction, postponed, changes, onChange }: Props) {
 
   return (
     <>
-      {sent && <Report auction={auction} sent={sent} stored={bids} />}
-      <Placing
+      {last && (
+        <Report auction={auction} sent={last.sent} since={stored && stored.askedMs > last.atMs ? stored : undefined} />
+      )}
+      <Placing auction={auction} postponed={postponed} bids={bids.length} onSent={setSent} onChange={onChange} />
+      <Changing
         auction={auction}
-        postponed={stored?.bids.length === 0 ? postponed : undefined}
+        offered={bids.some(stands) || (stored?.unknown.some(stands) ?? false)}
         onSent={setSent}
         onChange={onChange}
       />
-      <Changing auction={auction} offered={bids.some(stands)} onSent={setSent} onChange={onChange} />
       {error !== undefined && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
+      {!ended && refreshed.overdue && (
+        <Notice tone="wait">
+          This folder has not been compared with the cluster just now. If another copy has been used, what it did is not
+          shown.
+        </Notice>
+      )}
       {stored && !ended && <Doubts stored={stored} />}
       {auction.stage === "open" && stored?.unknown.some(stands) && (
-        <Lacking auction={auction} bids={stored.unknown.filter(stands)} onSent={answered} />
+        <Lacking auction={auction} stored={stored} onSent={answered} />
       )}
       {auction.stage === "cancelled" && bids.length > 0 && (
         <Notice tone="plain">None of these bids counts, and every deposit is free.</Notice>
@@ -147,7 +176,8 @@ export function Trading({ auction, postponed, changes, onChange }: Props) {
       {stored && (
         <Bids
           auction={auction}
-          bids={bids}
+          stored={stored}
+          compared={refreshed.done && refreshed.error === undefined}
           winnings={won.value ?? undefined}
           onChange={({ slot }) => setChanging(slot)}
         />

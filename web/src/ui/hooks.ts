@@ -9,13 +9,14 @@ export interface Polled<T> {
 /**
  * Asks again and again, and starts afresh when `key` changes. The key must cover all that `ask` depends on.
  *
+ * @param ask is told whether the last try failed, as is `pauseMs`
  * @param isFinal ends the asking
  * @param nudge when it changes, asks at once, and keeps the latest answer meanwhile
  */
 export function usePoll<T>(
   key: string,
-  ask: () => Promise<T | undefined>,
-  pauseMs: number,
+  ask: (failed: boolean) => Promise<T | undefined>,
+  pauseMs: number | ((failed: boolean) => number),
   isFinal: (value: T) => boolean = () => false,
   nudge = 0,
 ): Polled<T> {
@@ -24,18 +25,21 @@ export function usePoll<T>(
     let stopped = false;
     let value: T | undefined;
     const loop = async () => {
+      let failed = false;
       while (!stopped && (value === undefined || !isFinal(value))) {
         let error: unknown;
         try {
-          value = (await ask()) ?? value;
+          value = (await ask(failed)) ?? value;
         } catch (thrown) {
           error = thrown;
         }
         if (!stopped) {
           setState((before) => ({ key, value: value ?? (before.key === key ? before.value : undefined), error }));
         }
+        failed = error !== undefined;
+        const usualMs = typeof pauseMs === "number" ? pauseMs : pauseMs(failed);
         // Pages that were opened together must not stay in step.
-        await new Promise((resume) => setTimeout(resume, pauseMs * (0.75 + Math.random() / 2)));
+        await new Promise((resume) => setTimeout(resume, usualMs * (0.75 + Math.random() / 2)));
       }
     };
     void loop();
@@ -44,6 +48,16 @@ export function usePoll<T>(
     };
   }, [key, nudge]);
   return state.key === key ? state : {};
+}
+
+/** Whether `key` has stayed the same for so long. */
+export function useAfter(key: string, delayMs: number): boolean {
+  const [passed, setPassed] = useState<string>();
+  useEffect(() => {
+    const timer = setTimeout(() => setPassed(key), delayMs);
+    return () => clearTimeout(timer);
+  }, [key, delayMs]);
+  return passed === key;
 }
 
 /** The time by a clock that is `aheadMs` ahead of this machine's. It renders again four times a second. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Fate;
 import gavel.client.Futures;
+import gavel.client.Times;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
@@ -18,6 +19,7 @@ import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -94,6 +96,22 @@ class LastInstructionTest extends Market {
         storeAsRefused("bid replace north 120");
         assertThat(withBids(Bids::stored).get(1).changeRefusal()).isPresent();
         ok("exchange cancel doubt --reason Done");
+    }
+
+    @Test
+    void itIsSentAgainThoughThisMachinesClockHasPassedTheClose() throws IOException {
+        open("fast");
+        unsentReplacement("north", 0, 1);
+        AuctionInfo real = auction();
+        long passedNs = Times.nowNs() - Duration.ofMinutes(1).toNanos();
+        AuctionInfo seen = new AuctionInfo(real.id(), name, passedNs, real.lots(), real.stage(), real.reason());
+        List<OwnBid> after = withCluster(client -> {
+            Bids bids = new Trader(client, AccountFolder.open(folder.resolve(name))).bids(seen);
+            bids.resend(Progress.NONE);
+            return bids.stored();
+        });
+        assertThat(after).extracting(OwnBid::describe).containsExactly("replaced", "acknowledged");
+        ok("exchange cancel fast --reason Done");
     }
 
     @Test

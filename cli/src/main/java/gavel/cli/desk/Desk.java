@@ -1,16 +1,18 @@
 package gavel.cli.desk;
 
 import gavel.client.Client;
-import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.QuorumWatch;
+import gavel.client.Times;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
+import gavel.client.trader.CarryOver;
 import gavel.client.trader.Consent;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Remarks;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Trader;
 import gavel.client.trader.UnknownBid;
@@ -22,46 +24,48 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.wire.Digest;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 
 /** What the page can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
 final class Desk {
-    record Overview(
-            String account,
-            boolean suspended,
-            Money free,
-            Money held,
-            Money charged,
-            long clockNs,
-            List<AuctionInfo> auctions,
-            String board) {}
+    /** What needs no validator. */
+    record Heard(String account, long clockNs, List<AuctionInfo> auctions, String board) {}
+
+    /** @param handedOverTo the cluster that has the account now, which makes these figures old */
+    record Funds(boolean suspended, Money free, Money held, Money charged, Optional<Digest> handedOverTo) {}
+
+    record Overview(Heard heard, Funds funds) {}
 
     /** The fields of the form, as typed. */
     record Typed(String lot, String amount, String deposit, String reference) {}
 
     record Replacement(Digest slot, String amount, String deposit) {}
 
-    record Withdrawal(Digest slot) {}
+    record Withdrawals(List<Digest> slots) {}
 
-    record Preview(List<Bids.Planned> bids, List<String> ignored) {}
+    record Preview(List<Bids.Planned> bids, List<String> ignored, boolean oldCopy) {}
 
-    /** The wishes of a preview, sent back, so that what is placed is what was shown. */
-    record Confirmed(List<Wish> wishes) {}
+    /**
+     * A preview, sent back, so that what is placed is what was shown.
+     *
+     * @param beside the bids that the trader wants to stand too
+     */
+    record Confirmed(List<Wish> wishes, List<Digest> beside, boolean oldCopy) {}
+
+    record Offer(int unplaced, List<CarryOver.LeftOut> leftOut) {}
 
     record ChangePreview(List<Bids.PlannedChange> changes, List<String> ignored) {}
 
     /** The changes of a preview, sent back. */
-    record ConfirmedChanges(List<ConfirmedChange> changes) {}
-
-    record ConfirmedChange(Digest slot, Optional<Money> to, Optional<Money> newDeposit) {}
+    record ConfirmedChanges(List<Bids.PlannedChange> changes) {}
 
     /** @param unknown the account's bids that its folder lacks */
-    record Stored(List<OwnBid> bids, List<UnknownBid> unknown) {}
+    record Stored(List<OwnBid> bids, List<UnknownBid> unknown, Remarks remarks) {}
 
     record Won(Digest slot, String lot, Money price) {}
 
@@ -72,33 +76,35 @@ final class Desk {
     private final Client client;
     private final Trader trader;
     private final QuorumWatch watch;
-    /** As last heard, so that listing or placing bids does not first ask 2q - n validators for the stage. */
-    private final Map<Digest, AuctionInfo> known = new ConcurrentHashMap<>();
+    private final Auctions auctions;
+    /** Has an auction once for each instruction that is sending many entries to it. */
+    private final Queue<Digest> sendingTo = new ConcurrentLinkedQueue<>();
 
-    private final AtomicInteger placing = new AtomicInteger();
+    private volatile long clockAheadNs;
     private volatile Sending sending = Sending.NOTHING;
 
-    Desk(Client client, Trader trader) {
+    Desk(Client client, Trader trader, Auctions auctions) {
         this.client = client;
         this.trader = trader;
+        this.auctions = auctions;
         this.watch = new QuorumWatch(client.reader(), client.cluster().shardOf(trader.name()));
         trader.warmUp();
     }
 
+    Heard heard() {
+        return new Heard(
+                trader.name(), Times.nowNs() + clockAheadNs, auctions.heard(), Board.address(client.cluster(), 1));
+    }
+
     Overview overview() {
-        CompletableFuture<List<AuctionInfo>> asked = client.reader().auctions();
+        CompletableFuture<List<AuctionInfo>> listed = auctions.ask();
+        CompletableFuture<Optional<Digest>> successor = client.reader().successor();
         Balance balance = trader.account().balance();
-        List<AuctionInfo> auctions = Futures.await(asked);
-        auctions.forEach(auction -> known.put(auction.id(), auction));
-        return new Overview(
-                trader.name(),
-                balance.suspended(),
-                balance.free(),
-                balance.held(),
-                balance.charged(),
-                Futures.await(client.reader().clockNs()),
-                auctions,
-                Board.address(client.cluster(), 1));
+        Funds funds = new Funds(
+                balance.suspended(), balance.free(), balance.held(), balance.charged(), Futures.await(successor));
+        var _ = Futures.await(listed);
+        clockAheadNs = Futures.await(client.reader().clockNs()) - Times.nowNs();
+        return new Overview(heard(), funds);
     }
 
     /** Throws if the auction does not end soon, and the page then asks again. */
@@ -110,11 +116,11 @@ final class Desk {
         return Pulse.take(client.reader(), watch, client.cluster().shardOf(trader.name()), auctionName);
     }
 
-    /** Where a receipt may still be had. None while bids are being placed, which would then all go twice. */
-    List<AuctionInfo> unended() {
-        return placing.get() > 0
-                ? List.of()
-                : known.values().stream().filter(auction -> !auction.hasEnded()).toList();
+    /** Not while many entries are being sent there, which would then all go twice. */
+    void resend(AuctionInfo auction) {
+        if (!sendingTo.contains(auction.id())) {
+            trader.bids(auction).resend(Progress.NONE);
+        }
     }
 
     Sending sending() {
@@ -130,41 +136,45 @@ final class Desk {
     /** Needs no validator, so the page can list the bids through any outage. */
     Stored stored(Digest auction) {
         Bids bids = bids(auction);
-        return new Stored(bids.stored(), bids.unknownBids());
+        return new Stored(bids.stored(), bids.unknownBids(), bids.remarks());
     }
 
     Stored refresh(Digest auction) {
         Bids bids = bids(auction);
-        return new Stored(bids.refresh(Progress.NONE), bids.unknownBids());
+        return new Stored(bids.refresh(Progress.NONE), bids.unknownBids(), bids.remarks());
     }
 
     List<Won> winnings(Digest auction) {
-        return trader.winnings(info(auction)).stream()
+        return trader.winnings(auctions.get(auction)).stream()
                 .flatMap(lot -> lot.winner().stream().map(offer -> new Won(offer.slot(), lot.lot(), offer.amount())))
                 .toList();
     }
 
-    List<Wish> standing(Digest auction) {
-        return bids(auction).standing();
+    Offer offer(Digest auction) {
+        CarryOver carried = carryOver(auction);
+        return new Offer(carried.unplaced(), carried.leftOut());
     }
 
-    Preview preview(Digest auction, List<Wish> wishes, boolean force) {
-        return new Preview(bids(auction).plan(wishes, force), List.of());
+    Preview previewAgain(Digest auction, boolean leftOutToo, boolean force) {
+        CarryOver carried = leftOutToo ? bids(auction).carryOverAll() : carryOver(auction);
+        return preview(auction, carried.wishes(), List.of(), force);
     }
 
     Preview preview(Digest auction, Typed typed, boolean force) {
         Wish wish = Wish.of(
                 typed.lot().strip(), Decimals.parse(typed.amount()), unlessBlank(typed.deposit()), typed.reference());
-        return preview(auction, List.of(wish), force);
+        return preview(auction, List.of(wish), List.of(), force);
     }
 
     Preview preview(Digest auction, String fileName, byte[] file, boolean force) {
         Sheet<Wish> sheet = Wish.FILE.read(fileName, file);
-        return new Preview(bids(auction).plan(sheet.rows(), force), sheet.ignored());
+        return preview(auction, sheet.rows(), sheet.ignored(), force);
     }
 
-    Bids.Placed place(Digest auction, Confirmed confirmed, Consent consent) {
-        return showingProgress(progress -> bids(auction).place(confirmed.wishes(), consent, progress));
+    Bids.Placed place(Digest auction, Confirmed confirmed, boolean force) {
+        Consent.Shown shown = new Consent.Shown(Set.copyOf(confirmed.beside()), confirmed.oldCopy());
+        Consent consent = new Consent(force, true, Optional.of(shown));
+        return sendMany(auction, progress -> bids(auction).place(confirmed.wishes(), consent, progress));
     }
 
     ChangePreview previewReplacing(Digest auction, String fileName, byte[] file, boolean force) {
@@ -178,30 +188,18 @@ final class Desk {
     }
 
     List<OwnBid> replaceAll(Digest auction, ConfirmedChanges confirmed, boolean force) {
-        List<Repricing> repricings = confirmed.changes().stream()
-                .map(change -> new Repricing(
-                        BidName.of(change.slot().toString()),
-                        change.to().orElseThrow(() -> new IllegalArgumentException("a replacement needs an amount")),
-                        change.newDeposit()))
-                .toList();
-        return showingProgress(progress -> bids(auction).replace(repricings, force, progress));
+        return sendMany(auction, progress -> bids(auction).replaceAsPlanned(confirmed.changes(), force, progress));
     }
 
-    Bids.Withdrawn withdrawAll(Digest auction, ConfirmedChanges confirmed) {
-        List<BidName> names = confirmed.changes().stream()
-                .map(change -> BidName.of(change.slot().toString()))
+    /** A withdrawal that is stored but has no receipt is no failure here, since the desk goes on sending it. */
+    Stored withdraw(Digest auction, Withdrawals withdrawals) {
+        List<BidName> names = withdrawals.slots().stream()
+                .map(slot -> BidName.of(slot.toString()))
                 .toList();
-        return showingProgress(progress -> bids(auction).withdraw(names, progress));
-    }
-
-    private <T> T showingProgress(Function<Progress, T> work) {
-        placing.incrementAndGet();
-        try {
-            return work.apply((done, total) -> sending = new Sending(done, total));
-        } finally {
-            sending = Sending.NOTHING;
-            placing.decrementAndGet();
-        }
+        var _ = names.size() == 1
+                ? bids(auction).withdraw(names, Progress.NONE)
+                : sendMany(auction, progress -> bids(auction).withdraw(names, progress));
+        return stored(auction);
     }
 
     OwnBid replace(Digest auction, Replacement change, boolean force) {
@@ -213,27 +211,29 @@ final class Desk {
                         force);
     }
 
-    /** A withdrawal that is stored but has no receipt is no failure here, since the desk goes on sending it. */
-    OwnBid withdraw(Digest auction, Withdrawal change) {
+    private CarryOver carryOver(Digest auction) {
+        return bids(auction)
+                .carryOver(Optional.empty(), new Consent(false, false))
+                .orElse(new CarryOver(List.of(), 0, List.of()));
+    }
+
+    private Preview preview(Digest auction, List<Wish> wishes, List<String> ignored, boolean force) {
         Bids bids = bids(auction);
+        return new Preview(bids.plan(wishes, force), ignored, bids.isOldCopy());
+    }
+
+    private <T> T sendMany(Digest auction, Function<Progress, T> work) {
+        sendingTo.add(auction);
         try {
-            return bids.withdraw(change.slot().toString());
-        } catch (ClusterException e) {
-            return bids.stored().stream()
-                    .filter(bid -> bid.slot().equals(change.slot())
-                            && bid.pending().equals(Optional.of(OwnBid.Change.WITHDRAWAL)))
-                    .findAny()
-                    .orElseThrow(() -> e);
+            return work.apply((done, total) -> sending = new Sending(done, total));
+        } finally {
+            sending = Sending.NOTHING;
+            sendingTo.remove(auction);
         }
     }
 
     private Bids bids(Digest auction) {
-        return trader.bids(info(auction));
-    }
-
-    private AuctionInfo info(Digest auction) {
-        return known.computeIfAbsent(
-                auction, id -> Futures.await(client.reader().auction(id.toString())));
+        return trader.bids(auctions.get(auction));
     }
 
     private static Optional<Money> unlessBlank(String typed) {

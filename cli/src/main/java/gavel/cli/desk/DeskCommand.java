@@ -18,15 +18,18 @@ public final class DeskCommand extends TraderAction {
     private int port;
 
     @Override
-    protected Exit run(Client client, Trader trader) throws IOException, InterruptedException {
+    protected Exit run(Client client, Trader atStart) throws IOException, InterruptedException {
+        // A command's instruction dates from its start, and each of the desk's from when it is given.
+        Trader trader = new Trader(client, atStart.folder());
         if (port < 0 || port > 65_535) {
             throw new IllegalArgumentException("a port is from 1 to 65535, not " + port);
         }
         // So that a bid in the last seconds waits for no handshake.
         var _ = client.connect(client.cluster().shardOf(trader.name()));
-        Desk desk = new Desk(client, trader);
+        Auctions auctions = new Auctions(client, trader.folder());
+        Desk desk = new Desk(client, trader, auctions);
         try (DeskServer server = new DeskServer();
-                var _ = new Resender(trader, desk::unended)) {
+                var _ = new Resender(desk, auctions)) {
             String address = server.listen(desk, port);
             print(Map.of("address", address), out -> out.println("The desk of " + trader.name() + ": " + address));
             Thread.currentThread().join();

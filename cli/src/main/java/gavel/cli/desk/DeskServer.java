@@ -1,10 +1,10 @@
 package gavel.cli.desk;
 
 import gavel.client.sheet.Sheet;
-import gavel.client.trader.Consent;
 import gavel.node.web.Page;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
@@ -16,7 +16,10 @@ import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /** Serves a {@link Desk} and its page, on the loopback alone. */
@@ -24,6 +27,9 @@ final class DeskServer implements AutoCloseable {
     private static final String AUCTION = "/api/auctions/:auction/";
 
     private final Gate gate = new Gate();
+    private final Tickets tickets = new Tickets();
+    private final Executor threads =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setEventLoopPoolSize(1)
             .setUseDaemonThread(true)
@@ -56,6 +62,10 @@ final class DeskServer implements AutoCloseable {
         router.route().handler(gate::requireToken);
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
+        router.get("/api/answers/:ticket")
+                .handler(http -> tickets.collect(Objects.requireNonNull(http.pathParam("ticket")))
+                        .send(http));
+        serve(router.get("/api/heard"), _ -> desk.heard());
         serve(router.get("/api/overview"), _ -> desk.overview());
         serve(router.get("/api/pulse"), http -> desk.pulse(http.request().getParam("name", "")));
         serve(router.get("/api/sending"), _ -> desk.sending());
@@ -64,11 +74,10 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "bids"), http -> desk.stored(auction(http)));
         serve(router.post(AUCTION + "refresh"), http -> desk.refresh(auction(http)));
         serve(router.get(AUCTION + "winnings"), http -> desk.winnings(auction(http)));
-        serve(router.get(AUCTION + "standing"), http -> desk.standing(auction(http)));
+        serve(router.get(AUCTION + "offer"), http -> desk.offer(auction(http)));
         serve(
-                router.post(AUCTION + "preview-wishes"),
-                http -> desk.preview(
-                        auction(http), body(http, Desk.Confirmed.class).wishes(), force(http)));
+                router.post(AUCTION + "preview-again"),
+                http -> desk.previewAgain(auction(http), flag(http, "leftOut"), force(http)));
         serve(
                 router.post(AUCTION + "preview"),
                 http -> desk.preview(auction(http), body(http, Desk.Typed.class), force(http)));
@@ -77,16 +86,13 @@ final class DeskServer implements AutoCloseable {
                 http -> desk.preview(auction(http), fileName(http), bytes(http), force(http)));
         serve(
                 router.post(AUCTION + "place"),
-                http -> desk.place(
-                        auction(http),
-                        body(http, Desk.Confirmed.class),
-                        new Consent(force(http), flag(http, "further"))));
+                http -> desk.place(auction(http), body(http, Desk.Confirmed.class), force(http)));
         serve(
                 router.post(AUCTION + "replace"),
                 http -> desk.replace(auction(http), body(http, Desk.Replacement.class), force(http)));
         serve(
                 router.post(AUCTION + "withdraw"),
-                http -> desk.withdraw(auction(http), body(http, Desk.Withdrawal.class)));
+                http -> desk.withdraw(auction(http), body(http, Desk.Withdrawals.class)));
         serve(
                 router.post(AUCTION + "preview-replacing"),
                 http -> desk.previewReplacing(auction(http), fileName(http), bytes(http), force(http)));
@@ -96,18 +102,20 @@ final class DeskServer implements AutoCloseable {
         serve(
                 router.post(AUCTION + "replace-all"),
                 http -> desk.replaceAll(auction(http), body(http, Desk.ConfirmedChanges.class), force(http)));
-        serve(
-                router.post(AUCTION + "withdraw-all"),
-                http -> desk.withdrawAll(auction(http), body(http, Desk.ConfirmedChanges.class)));
 
         Answer tooLarge = Answer.problem(413, "The file is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         return router.errorHandler(413, tooLarge::send);
     }
 
+    /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
     private void serve(Route route, Function<RoutingContext, Object> action) {
-        route.handler(http -> vertx.executeBlocking(() -> new Answer(200, action.apply(http)), false)
-                .otherwise(Answer::failure)
-                .onSuccess(answer -> answer.send(http)));
+        route.handler(http -> {
+            CompletableFuture<Answer> answer = CompletableFuture.supplyAsync(() -> action.apply(http), threads)
+                    .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error));
+            boolean collects = "respond-async".equals(http.request().getHeader("prefer"));
+            Future.fromCompletionStage(collects ? tickets.soon(answer) : answer, vertx.getOrCreateContext())
+                    .onSuccess(it -> it.send(http));
+        });
     }
 
     private static Digest auction(RoutingContext http) {

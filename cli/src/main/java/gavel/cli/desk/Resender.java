@@ -3,40 +3,45 @@ package gavel.cli.desk;
 import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
-import gavel.client.trader.Progress;
-import gavel.client.trader.Trader;
-import gavel.protocol.api.AuctionInfo;
+import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** Goes on seeking a receipt for every stored bid and change that lacks one, whether or not a page is open. */
 final class Resender implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().factory());
+    private final ScheduledExecutorService threads =
+            Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().factory());
+    /** Each auction has a thread, since one that gets no answer must not hold up another. */
+    private final Set<Digest> busy = ConcurrentHashMap.newKeySet();
 
-    /** @param due the auctions to see to now */
-    Resender(Trader trader, Supplier<List<AuctionInfo>> due) {
-        var _ = thread.scheduleWithFixedDelay(
-                () -> due.get().forEach(auction -> seekReceipts(trader, auction)),
-                PAUSE.toMillis(),
-                PAUSE.toMillis(),
-                TimeUnit.MILLISECONDS);
+    Resender(Desk desk, Auctions auctions) {
+        repeat(auctions::catchUp);
+        repeat(() -> auctions.ownUnended().stream()
+                .filter(auction -> busy.add(auction.id()))
+                .forEach(auction -> Thread.startVirtualThread(() -> {
+                    attempt(() -> desk.resend(auction));
+                    busy.remove(auction.id());
+                })));
     }
 
     @Override
     public void close() {
-        thread.shutdownNow();
+        threads.shutdownNow();
     }
 
-    private static void seekReceipts(Trader trader, AuctionInfo auction) {
+    private void repeat(Runnable work) {
+        var _ = threads.scheduleWithFixedDelay(() -> attempt(work), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static void attempt(Runnable work) {
         try {
-            trader.bids(auction).resend(Progress.NONE);
+            work.run();
         } catch (RuntimeException e) {
             // The page shows a lost quorum or a damaged folder by itself. Whatever it was, the next round must come.
             Failure failure = Errors.explain(e);

@@ -179,7 +179,8 @@ abstract class Placing extends TraderAction {
                             bid.amount().map(Money::toString).orElse("a bid"),
                             bid.lot(),
                             bid.reference().isEmpty() ? "" : " (" + bid.reference() + ")",
-                            bid.why());
+                            bid.why()
+                                    + bid.remedy().map(remedy -> ". " + remedy).orElse(""));
         }
     }
 }

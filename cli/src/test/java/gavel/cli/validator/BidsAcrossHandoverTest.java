@@ -2,7 +2,18 @@ package gavel.cli.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import gavel.cli.Gavel;
 import gavel.protocol.file.Json;
+import java.io.BufferedReader;
+import java.io.PipedReader;
+import java.io.PipedWriter;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +45,8 @@ class BidsAcrossHandoverTest {
             admin.ok(BID + " --auction daily" + OLD);
             admin.ok("exchange cancel daily --reason Moving" + KEY + OLD);
             admin.ok("exchange hand-over --to @2/a/cluster.json" + KEY + OLD);
+            assertThat(desksFunds(folder, OLD).has("handedOverTo")).isTrue();
+            assertThat(desksFunds(folder, NEXT).has("handedOverTo")).isFalse();
 
             String id = Json.mapper()
                     .readTree(admin.ok("exchange list @lots.csv --name daily --close +1h --json" + KEY + NEXT))
@@ -44,6 +57,34 @@ class BidsAcrossHandoverTest {
             admin.ok(BID + " --auction " + id + NEXT);
             admin.ok("exchange list @lots.csv --name weekly --close +1h" + KEY + NEXT);
             assertThat(admin.ok(BID + " --auction weekly" + NEXT)).contains("acknowledged");
+        }
+    }
+
+    /** What a desk that is started now gives its page. */
+    private static JsonNode desksFunds(Path folder, String cluster) throws Exception {
+        PipedReader printed = new PipedReader();
+        PrintWriter out = new PrintWriter(new PipedWriter(printed), true);
+        Thread desk = Thread.ofPlatform()
+                .daemon()
+                .start(() -> Gavel.commandLine()
+                        .setOut(out)
+                        .setErr(new PrintWriter(Writer.nullWriter()))
+                        .execute(("desk --account @anna" + cluster)
+                                .replace("@", folder + "/")
+                                .split(" ")));
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            String line = new BufferedReader(printed).readLine();
+            URI address = URI.create(line.substring(line.indexOf("http://")));
+            HttpRequest overview = HttpRequest.newBuilder(address.resolve("/api/overview"))
+                    .header("authorization", "Bearer " + address.getFragment())
+                    .build();
+            return Json.mapper()
+                    .readTree(http.send(overview, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .required("funds");
+        } finally {
+            desk.interrupt();
+            desk.join();
         }
     }
 

@@ -62,7 +62,7 @@ public record AccountFolder(Path path, String name) {
     }
 
     /** The auctions that it has bids in. */
-    List<Digest> auctions() {
+    public List<Digest> auctions() {
         String[] names = path.resolve("bids")
                 .toFile()
                 .list((_, file) -> AUCTION_ID.matcher(file).matches());

@@ -160,6 +160,11 @@ public final class Bids {
         return postponement.carryOver(from, consent);
     }
 
+    /** The same with each bid that only the trader's consent keeps out, for a {@link #plan} to warn of. */
+    public CarryOver carryOverAll() {
+        return postponement.carryOverAll();
+    }
+
     /**
      * Puts a new bid in the place of one, in one step: if the new one is refused, the old one stands. It ranks as new, and
      * overrides every earlier change to the bid, whether or not those arrive. If a later change is stored while it waits for
@@ -180,6 +185,17 @@ public final class Bids {
                         ? Views.overtaken(repricings.get(i), made.changes().get(i))
                         : views.answer(made.changes().get(i), made.comparison().isWhole()))
                 .toList());
+    }
+
+    /** Makes the changes of a plan, but not its repeats, which would undo whatever was changed since. */
+    public List<OwnBid> replaceAsPlanned(List<PlannedChange> plan, boolean force, Progress progress) {
+        return replace(
+                plan.stream()
+                        .filter(change -> !change.repeat())
+                        .map(Repricing::of)
+                        .toList(),
+                force,
+                progress);
     }
 
     /** Makes every check that {@link #replace} would. It seals nothing. */
@@ -280,13 +296,14 @@ public final class Bids {
                 .toList();
     }
 
-    /** This folder's bids that were meant to stand, in the order sealed. It asks nothing: {@link #carryOver} does. */
-    public List<Wish> standing() {
-        return LastWords.in(views, 0).stream()
-                .filter(word -> word.kind() == LastWords.Kind.STANDS)
-                .map(word -> word.wish().orElseThrow())
-                .map(wish -> Wish.of(wish.lot(), wish.amount(), wish.deposit(), wish.reference()))
-                .toList();
+    /** Whether the cluster has told of entries that the folder lacks. It asks nothing. */
+    public boolean isOldCopy() {
+        return store.locked(() -> store.foundCount() > 0);
+    }
+
+    /** As the store has them, without the cluster. */
+    public Remarks remarks() {
+        return store.locked(() -> Remarks.of(store));
     }
 
     /**

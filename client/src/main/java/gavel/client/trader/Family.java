@@ -50,7 +50,8 @@ final class Family {
         judged = null;
     }
 
-    private List<Sealed> members() {
+    /** In the order of precedence. Do not change it. */
+    List<Sealed> members() {
         var _ = judged();
         return members;
     }

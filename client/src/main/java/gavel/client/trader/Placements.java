@@ -110,12 +110,12 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
         if (matches.stream().noneMatch(Repeats.Match::adds)) {
             return Guard.AFTER_SENDING;
         }
-        if (!consent.force()) {
+        if (!consent.coversOldCopy()) {
             return Guard.BEFORE_STORING;
         }
         boolean allNew = matches.stream()
                 .allMatch(match -> match.stored().isEmpty() && match.displaces().equals(Optional.empty()));
-        return allNew && consent.further() ? Guard.NONE : Guard.BEFORE_STORING_FORCED;
+        return allNew && consent.coversEverything() ? Guard.NONE : Guard.BEFORE_STORING_FORCED;
     }
 
     /** What must have a receipt before the bid's state is sure: the bid itself, or the change to it that is in doubt. */

@@ -93,6 +93,12 @@ final class Postponement {
         return Optional.empty();
     }
 
+    /** See {@link Bids#carryOverAll}. */
+    CarryOver carryOverAll() {
+        List<AuctionInfo> run = Futures.await(earlier());
+        return sort(words(compared(run, false)), run, 0, accesses.current(), new Consent(true, true));
+    }
+
     /** Those that a name or an id may mean, latest first. */
     private List<List<AuctionInfo>> runsOf(String from) {
         List<AuctionInfo> all = Futures.await(trader.client().reader().auctions());
@@ -110,7 +116,9 @@ final class Postponement {
         comparisons.use(access.key());
         var _ = comparisons.briefly(comparisons.next());
         List<Word> now = LastWords.followedBy(words, LastWords.in(views, run.size()));
-        CarryOver sorted = new CarryOver(new ArrayList<>(), new ArrayList<>());
+        List<Wish> wishes = new ArrayList<>();
+        int unplaced = 0;
+        List<LeftOut> allLeftOut = new ArrayList<>();
         for (int i = 0; i < words.size(); i++) {
             Word word = words.get(i);
             boolean placed = now.get(i).listing() == run.size();
@@ -123,6 +131,7 @@ final class Postponement {
                             Optional.empty(),
                             word.wish().map(Wish::reference).orElse(""),
                             "this folder is an old copy, and another copy has the last word on it",
+                            Optional.empty(),
                             true));
                 case HELD ->
                     Optional.of(leftOut(word, "it was never sent, since this folder proved to be an old copy", false));
@@ -130,36 +139,48 @@ final class Postponement {
                 case STANDS -> {
                     if (overtaken) {
                         yield Optional.of(leftOut(
-                                word, "the account has bid on its lot since. To have both, give --further", false));
+                                word, "the account has bid on its lot since", "To have both, give --further", false));
                     }
                     if (!placed && word.listing() < source) {
                         yield Optional.of(leftOut(
                                 word,
-                                "it was not placed again after an earlier postponement. To place it, give --from "
+                                "it was not placed again after an earlier postponement",
+                                "To place it, give --from "
                                         + run.get(word.listing()).id(),
                                 true));
                     }
                     Wish wish = word.wish().orElseThrow();
                     Optional<String> slip = placed ? Optional.empty() : slip(wish, access, consent);
                     if (slip.isEmpty()) {
-                        sorted.wishes().add(Wish.of(wish.lot(), wish.amount(), wish.deposit(), wish.reference()));
+                        wishes.add(Wish.of(wish.lot(), wish.amount(), wish.deposit(), wish.reference()));
+                        unplaced += placed ? 0 : 1;
                     }
                     yield slip.map(why -> leftOut(word, why, true));
                 }
             };
-            leftOut.ifPresent(sorted.leftOut()::add);
+            leftOut.ifPresent(allLeftOut::add);
             word.refused()
                     .filter(_ -> word.listing() >= source)
                     .map(bid -> new LeftOut(
-                            bid.lot(), Optional.of(bid.amount()), bid.reference(), "it was " + bid.describe(), false))
-                    .ifPresent(sorted.leftOut()::add);
+                            bid.lot(),
+                            Optional.of(bid.amount()),
+                            bid.reference(),
+                            "it was " + bid.describe(),
+                            Optional.empty(),
+                            false))
+                    .ifPresent(allLeftOut::add);
         }
-        return sorted;
+        return new CarryOver(wishes, unplaced, allLeftOut);
     }
 
     private static LeftOut leftOut(Word word, String why, boolean missed) {
+        return leftOut(word, why, null, missed);
+    }
+
+    private static LeftOut leftOut(Word word, String why, @Nullable String remedy, boolean missed) {
         Wish wish = word.wish().orElseThrow();
-        return new LeftOut(wish.lot(), Optional.of(wish.amount()), wish.reference(), why, missed);
+        return new LeftOut(
+                wish.lot(), Optional.of(wish.amount()), wish.reference(), why, Optional.ofNullable(remedy), missed);
     }
 
     private static Optional<String> slip(Wish wish, Access access, Consent consent) {

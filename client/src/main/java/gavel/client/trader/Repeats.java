@@ -159,7 +159,9 @@ final class Repeats {
     /** Where a wish may be a bid that stands already, or a correction of one. */
     static List<String> mistakes(BidStore store, List<Match> matches, Consent consent) {
         List<String> mistakes = new ArrayList<>();
-        if (!consent.force() && store.foundCount() > 0 && matches.stream().anyMatch(Match::adds)) {
+        if (!consent.coversOldCopy()
+                && store.foundCount() > 0
+                && matches.stream().anyMatch(Match::adds)) {
             mistakes.add(
                     ("this folder lacks %d of the account's bids and changes in this auction, so it is an old copy, "
                                     + "and a bid given since would be placed twice. Use the newest copy, or see what stands "
@@ -180,7 +182,11 @@ final class Repeats {
                                     Texts.quote(wish.reference()),
                                     match.namesake().get().amount())));
         }
-        if (!consent.further() && !match.beside().isEmpty()) {
+        if (!match.beside().stream().allMatch(bid -> consent.coversBeside(bid.slot()))) {
+            if (consent.shown().isPresent()) {
+                return Optional.of(wish.mistake(
+                        "amount", "your bids on " + wish.lot() + " have changed since the preview: preview it again"));
+            }
             return Optional.of(wish.mistake(
                     "amount",
                     ("you already bid %s on %s, which would stand beside %s. To correct it, replace that bid. "

@@ -40,6 +40,9 @@ record Revisions(BidStore store) {
                 steps.add(new Sealing.Overtaken(family.lastGiven().orElseThrow()));
             } else if (family.isWithdrawn()) {
                 mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
+            } else if (isOutdated(family, repricing)) {
+                mistakes.add(
+                        "the bid on " + old.wish().lot() + " has been changed since the preview: preview it again");
             } else if (store.isOwnBid(last)
                     && family.prevails(last)
                     && last.wish().amount().equals(repricing.amount())
@@ -65,6 +68,17 @@ record Revisions(BidStore store) {
         }
         Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
         return steps;
+    }
+
+    /** Whether the folder has made another change than this one since its preview. */
+    private boolean isOutdated(Family family, Repricing repricing) {
+        return repricing.shown().stream()
+                .flatMap(shown -> family.members().stream()
+                        .dropWhile(entry -> !entry.slot().equals(shown))
+                        .skip(1))
+                .filter(entry -> !store.isFound(entry))
+                .anyMatch(
+                        entry -> entry.isWithdrawal() || !entry.wish().amount().equals(repricing.amount()));
     }
 
     /** One step for each bid. */

@@ -137,7 +137,7 @@ public final class Trader {
         return client;
     }
 
-    AccountFolder folder() {
+    public AccountFolder folder() {
         return folder;
     }
 

@@ -1,0 +1,122 @@
+/** Several desks through one outage of every validator. The tests follow it in order. */
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import type { Hex } from "../src/client/index.ts";
+import { Market } from "./market.ts";
+import { change, press, row, see, type } from "./pages.ts";
+
+const NAMES = ["a", "b", "c", "d", "e", "f", "g", "h"].map((letter) => `lot-${letter}`);
+const LOTS = NAMES.map((lot) => `${lot},1000,5000,,`);
+const POLLS = 60;
+
+const market = new Market();
+let long: Hex;
+let brief: Hex;
+let briefCloseMs: number;
+let signal: Awaited<ReturnType<Market["freezer"]>>;
+let pages: Record<"restarted" | "lacking" | "late" | "standby", Page>;
+
+const held = async (account: string): Promise<string> =>
+  JSON.parse(await market.gavel("account", "show", "--account", account, "--json")).balance.held;
+
+async function withdraw(page: Page, lot: string) {
+  await change(page, lot);
+  await press(page, "Withdraw");
+  await page.keyboard.press("Escape");
+}
+
+/** A desk on a copy that was made before the account replaced its bid. */
+async function onOldCopy(account: string, auction: Hex): Promise<Page> {
+  await market.bid(account, auction, "place", "lot-a", "1300");
+  const [address] = await Promise.all([
+    market.desk(market.backUp(account)),
+    market.bid(account, auction, "replace", "lot-a", "2300"),
+  ]);
+  const page = await market.openAt(auction, address);
+  page.on("dialog", (question) => question.accept());
+  await see(page, "Bids that this folder does not have");
+  return page;
+}
+
+before(async () => {
+  await market.gavel("cluster", "up", "--validators", "4");
+  await market.enrol(["restarted", "lacking", "late", "standby"], "1000000");
+  long = await market.list("long", "+2h", LOTS);
+  const file = market.file("bids.csv", ["lot,amount", ...NAMES.map((lot) => `${lot},1400`)]);
+  const [restarted, lacking, standby] = await Promise.all([
+    market.bid("restarted", long, "send", file).then(async () => market.openAt(long, await market.desk("restarted"))),
+    onOldCopy("lacking", long),
+    market.desk(market.backUp("standby")).then((address) => market.openAt(long, address)),
+  ]);
+  await type(standby, "lot-b", "1500");
+  await see(standby, "Check before you send");
+  await market.bid("standby", long, "place", "lot-b", "1500");
+  signal = await market.freezer([1, 2, 3, 4]);
+  brief = await market.list("brief", "+45s", LOTS);
+  briefCloseMs = Number((await market.client.auction(brief)).closeNs / 1_000_000n);
+  pages = { restarted, lacking, standby, late: await onOldCopy("late", brief) };
+  signal("SIGSTOP");
+  await press(standby, "Seal and send 1 bid");
+  await press(lacking, "Withdraw the bid on lot-a");
+  await press(pages.late, "Withdraw the bid on lot-a");
+});
+
+after(async () => {
+  await market.close();
+  assert.deepEqual(market.faults, []);
+});
+
+test("while no validator answers, a reloaded page lists the bids and takes a withdrawal of each", async () => {
+  const desk = pages.restarted;
+  await desk.reload();
+  // More than the connections that a browser opens to one host.
+  for (const lot of NAMES.slice(1)) {
+    await withdraw(desk, lot);
+  }
+  for (const lot of NAMES.slice(1)) {
+    await row(desk, lot, "withdrawal pending").waitFor({ timeout: 20_000 });
+  }
+  await see(desk, "has not been compared with the cluster");
+});
+
+test("so does a desk that is started in the outage", async () => {
+  await market.killDesk("restarted");
+  const desk = await market.openAt(long, await market.desk("restarted"));
+  await withdraw(desk, "lot-a");
+  await row(desk, "lot-a", "withdrawal pending").waitFor();
+});
+
+test("the withdrawal of a bid that the folder lacks is shown as pending, with no claim of a receipt", async () => {
+  await row(pages.lacking, "lot-a", "Withdrawal pending").waitFor();
+  await see(pages.lacking, "verified receipt: 0 of 1 bid. No receipt yet: 1");
+});
+
+test("a restarted desk sends its pending changes though no page is opened", async () => {
+  await market.killDesk("restarted");
+  await market.desk("restarted");
+  signal("SIGKILL");
+  await sleep(briefCloseMs + 1_000 - Date.now());
+  await market.gavel("cluster", "up");
+  // The standing bid of the other desk shows that the validators have counted what they had.
+  for (let poll = 0; (await held("standby")) === "0.00" || (await held("restarted")) !== "0.00"; poll++) {
+    assert.ok(poll < POLLS, "the deposits are still held");
+    await sleep(1_000);
+  }
+});
+
+test("the withdrawal of a bid that the folder lacks is sent again, and its report follows", async () => {
+  await see(pages.lacking, "Withdrawn in long, with a verified receipt: 1 of 1 bid");
+});
+
+test("a withdrawal that missed the close is not called done because its bid had been replaced", async () => {
+  await see(pages.late, "You won 1 lot and were charged 2,300.00");
+  await see(pages.late, "verified receipt: 0 of 1 bid. Not withdrawn: 1");
+  await row(pages.late, "1,300.00", "Replaced").waitFor();
+});
+
+test("a standby desk does not double a bid that was placed after its last comparison", async () => {
+  await row(pages.standby, "1,500.00", "Held back").waitFor();
+  assert.equal(await held("standby"), "5000.00");
+});
