@@ -20,7 +20,8 @@ Two simpler ways do not hold:
   not the withdrawal that made room for it. So nothing of the account may have changed during the wait.
 
 **Cost.** A true refusal takes one or two more round trips at each validator, and as long as that validator is behind with its checks.
-Bids that are taken wait for nothing, unless they share a request with a refused one.
+Bids that are taken wait for nothing, or 100 ms at most if they share a request with a refused one. A validator asks its peers at most five
+times a second for this. The first version had neither bound.
 
 **Tests.** `RefusalsTest` runs four real validators in simulated time, and holds back one's messages. `BiddingTest` and
 `web/test/client.test.ts` have the copies.

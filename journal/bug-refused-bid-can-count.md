@@ -24,4 +24,7 @@ would send a bid that its trader had given up.
 
 **Cost.** The command exits with 3 and not 1, and the bid holds its deposit in the folder until it is withdrawn.
 
+A tester's script for a refused bid that came back with its file waited for the desk to say "Refused". It passes with that one step changed
+to "No receipt yet".
+
 **Test.** `AccountsTest.aBidThatValidatorsTurnAwayForFundsStaysInDoubtUntilItIsTakenOrWithdrawn`.

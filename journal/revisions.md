@@ -32,5 +32,5 @@ whether it arrived before or after the change that overrides it. `RulesTest` tri
 
 ## What it does not mend
 
-A client of 1.2.0 seals no revisions, so its changes follow the old rule. Rows do not show the revision, because the result's
+A client of 1.2.0 seals no revisions, so its changes follow the old rule, and validators [take only one to each slot](bug-old-client-pays-lowered-price.md). Rows do not show the revision, because the result's
 hashes cover their format. The audit reads it from the entries.

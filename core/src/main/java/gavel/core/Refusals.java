@@ -10,6 +10,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -29,6 +30,12 @@ final class Refusals {
     /** The most entries whose requests wait here. Strangers get half, so they cannot take a trader's place. */
     private static final int MOST_WAITING = 32_768;
 
+    /** Refusals come all through a rush, and a question costs as many packets as a tick. So they share one in each such time. */
+    private static final long PERIOD_NS = Duration.ofMillis(200).toNanos();
+
+    /** How long a refusal may keep back the receipts in its request. */
+    private static final Duration BESIDE_RECEIPTS = Duration.ofMillis(100);
+
     /**
      * What could have made a reason pass. If this is the same before and after the wait, the reason was true before it. A
      * second judgement alone would not show that: it could count a bid but not the withdrawal that made room for it.
@@ -37,15 +44,39 @@ final class Refusals {
         static final Grounds NONE = new Grounds(Optional.empty(), List.of(), 0);
     }
 
+    /** One request's wait, which ends once. */
+    private static final class Wait {
+        final boolean restsOnBooks;
+        final int entries;
+        final Consumer<Boolean> then;
+        boolean ended;
+
+        Wait(boolean restsOnBooks, int entries, Consumer<Boolean> then) {
+            this.restsOnBooks = restsOnBooks;
+            this.entries = entries;
+            this.then = then;
+        }
+
+        void end(boolean current) {
+            if (!ended) {
+                ended = true;
+                then.accept(current);
+            }
+        }
+    }
+
     private final Self self;
     private final ControlLog log;
     private final Map<Digest, AuctionRun> runs;
+    private List<Wait> gathering = new ArrayList<>();
+    private long nextQuestionNs;
     private int waiting;
 
     Refusals(Self self, ControlLog log, Map<Digest, AuctionRun> runs) {
         this.self = self;
         this.log = log;
         this.runs = runs;
+        this.nextQuestionNs = self.host().monotonicNs();
     }
 
     void confirm(Digest auction, Entries entries, Sender sender, Answers answers, Consumer<Answers> reply) {
@@ -72,9 +103,26 @@ final class Refusals {
         waiting += entries.count();
         boolean restsOnBooks = before.values().stream()
                 .anyMatch(grounds -> grounds.flatMap(Grounds::account).isPresent());
-        whenCurrent(restsOnBooks, current -> {
-            waiting -= entries.count();
-            answer.accept(current);
+        Wait wait = new Wait(restsOnBooks, entries.count(), answer);
+        if (gathering.isEmpty()) {
+            long restNs = Math.max(0, nextQuestionNs - self.host().monotonicNs());
+            self.host().after(Duration.ofNanos(restNs), this::ask);
+        }
+        gathering.add(wait);
+        if (!answers.certificates().isEmpty()) {
+            self.host().after(BESIDE_RECEIPTS, () -> wait.end(false));
+        }
+    }
+
+    private void ask() {
+        List<Wait> group = gathering;
+        gathering = new ArrayList<>();
+        nextQuestionNs = self.host().monotonicNs() + PERIOD_NS;
+        whenCurrent(group.stream().anyMatch(wait -> wait.restsOnBooks), current -> {
+            for (Wait wait : group) {
+                waiting -= wait.entries;
+                wait.end(current);
+            }
         });
     }
 

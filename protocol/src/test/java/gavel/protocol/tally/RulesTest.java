@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RulesTest {
     private static final long[] FUNDS = {100, 10, 40, 25, 400, 3000};
@@ -165,6 +166,16 @@ class RulesTest {
                 .containsExactly(Status.VOID, Status.VOID);
         assertThat(statuses(replacement(missing, 100, 15), revised(1, replacement(missing, 100, 9))))
                 .containsExactly(Status.WITHDRAWN, Status.WON);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a dishonest validator can give a 1.2.0 client a receipt for a second change, which is void",
+            withExceptions = AssertionError.class)
+    void theLaterOfTwoChangesWithoutRevisionsStands() {
+        Entry old = bid(0, 100, 19);
+        assertThat(statuses(old, replacement(old, 100, 15), replacement(old, 100, 9)))
+                .endsWith(Status.WON);
     }
 
     @Test

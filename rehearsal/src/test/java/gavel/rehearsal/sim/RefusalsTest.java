@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.Validator;
+import gavel.core.lane.Request;
 import gavel.core.lane.Sender;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
@@ -15,6 +16,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
@@ -40,6 +42,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What four real validators say against an entry, in simulated time. The last of them is the one that falls behind. */
 class RefusalsTest implements Machine.Operator {
@@ -81,6 +84,31 @@ class RefusalsTest implements Machine.Operator {
         assertThat(send(LAST, day, bid(day, anna, 1))).isEqualTo("insufficient_funds");
         assertThat(send(LAST, day, bid(day, stranger, 0))).isEqualTo("unknown_account");
         assertThat(send(LAST, unlisted, bid(unlisted, anna, 0))).isEqualTo("unknown_auction");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Bidding.send and TypeScript's place report this refusal, and a copy that was kept can still count",
+            withExceptions = AssertionError.class)
+    void anEntryThatEveryValidatorRefusedForFundsIsNeverTaken() {
+        Entries kept = bid(day, anna, 2 * FUNDS);
+        for (int validator = 1; validator <= LAST; validator++) {
+            send(validator, day, kept);
+        }
+        credit("anna", "more");
+        assertThat(send(1, day, kept)).isNotEqualTo("receipt");
+    }
+
+    @Test
+    void aRefusalThatCannotBeConfirmedDoesNotKeepBackTheReceiptsBesideIt() {
+        withhold(LogMessage.class);
+        Entries both = Entries.concat(List.of(bid(day, anna, 1), bid(day, anna, 2 * FUNDS)));
+        long sentNs = agenda.nowNs();
+        Answers answers =
+                ask(LAST, (validator, then) -> validator.submit(day.auction(), both, new Sender(1, true), then));
+        assertThat(word(answers)).isEqualTo("receipt");
+        assertThat(answers.answers().getLast()).isEqualTo(Request.refusal(Reason.BUSY));
+        assertThat(agenda.nowNs() - sentNs).isLessThan(300 * MS);
     }
 
     @Test
