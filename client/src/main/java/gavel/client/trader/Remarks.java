@@ -18,6 +18,8 @@ import java.util.Set;
  */
 public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<Digest> heldBack) {
     /**
+     * A bid's withdrawal, as it stands.
+     *
      * @param bids the slots of the bid and of all its changes
      * @param reason why it failed, or has not been taken so far
      */
