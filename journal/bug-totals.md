@@ -6,6 +6,8 @@
 
 **Fix.** `Totals` also refuses such a name anywhere if an amount in its row is the sum of those above. A row with no amount, or with no row above it, is no total.
 
+A tester of the fix found that a spreadsheet's subtotals, such as `A Sum`, still passed. Those that add up are refused too.
+
 **What stays.** A last row called Total is refused even if it does not add up, since a stale sum is likelier than such a name. The message says to make it the first row.
 
 **Other leads of the same tester.** `100,-` is now read. The zone `CEST` and a strict workbook's dates are refused with the cause, and stay so: in winter `CEST` would be a

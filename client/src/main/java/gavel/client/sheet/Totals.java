@@ -8,8 +8,13 @@ import java.util.regex.Pattern;
 
 /** Tells a row of totals from a lot or an account that happens to have such a name. It sees a table's rows in order. */
 final class Totals {
-    private static final Pattern TOTAL = Pattern.compile(
-            "(?i)(grand |sub-?)?(total|totals|totale|totaal|sum|summe|zwischensumme|gesamt|gesamtsumme|gesamtergebnis)([ :(].*)?");
+    private static final String WORD =
+            "(total|totals|totale|totaal|sum|summe|zwischensumme|gesamt|gesamtsumme|gesamtergebnis)";
+
+    private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub-?)?" + WORD + "([ :(].*)?");
+
+    /** How a spreadsheet names the total of a group. */
+    private static final Pattern OF_A_GROUP = Pattern.compile("(?i).* (" + WORD + "|ergebnis|result)");
 
     private static final Pattern SUBTOTAL = Pattern.compile("(?i)(grand total|sub-?total|zwischensumme)([ :(].*)?");
 
@@ -22,7 +27,9 @@ final class Totals {
         boolean addsUp = amounts.entrySet().stream()
                 .anyMatch(amount -> amount.getValue().cents() > 0
                         && cents(amount.getValue()).equals(sums.get(amount.getKey())));
-        if ((addsUp || (!sums.isEmpty() && !amounts.isEmpty())) && isSuspect(name, addsUp || isLast)) {
+        boolean couldAddUp = !sums.isEmpty() && !amounts.isEmpty();
+        if ((couldAddUp && isSuspect(name, addsUp || isLast))
+                || (addsUp && OF_A_GROUP.matcher(name).matches())) {
             sums.clear();
             throw refusal(column, name);
         }

@@ -80,6 +80,13 @@ class TypedTextTest {
     }
 
     @Test
+    void aSpreadsheetsTotalOfAGroupIsRefused() {
+        assertThatThrownBy(() -> read("lot;amount/a;1/a;2/a Sum;3/b;4/b Ergebnis;4/c Total;5"))
+                .hasMessageContainingAll("row 4, column lot", "row 6, column lot")
+                .hasMessageNotContaining("row 7");
+    }
+
+    @Test
     void anAccountMayBeCalledTotal() {
         String key = SigningKey.generate(new Random(1)).verifyingKey().toString();
         byte[] file = ("account,key\nanna," + key + "\ntotal," + key).getBytes(UTF_8);
