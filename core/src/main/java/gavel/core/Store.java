@@ -17,6 +17,11 @@ public interface Store {
     /** Runs {@code action} once all earlier writes are durable, in the order asked. If one fails, it never runs. */
     void afterSync(Runnable action);
 
+    /** Whether a write has waited for the disk for so long that no vote can be counted on. It may yet end. */
+    default boolean isStalled() {
+        return false;
+    }
+
     Optional<byte[]> get(byte[] key);
 
     /** Visits every key that starts with {@code prefix}, and its value, in unsigned byte order. */

@@ -5,6 +5,7 @@ import gavel.core.lane.Held;
 import gavel.core.lane.Sender;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogMemory;
+import gavel.core.message.HoldingsMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -15,8 +16,10 @@ import gavel.core.message.ResultMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
 import gavel.core.opening.Shares;
+import gavel.core.recovery.HeldInquiry;
 import gavel.core.recovery.Memory;
 import gavel.core.recovery.Recovery;
+import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.Refill;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
@@ -55,7 +58,9 @@ public final class Validator {
     private final ControlLog log;
     private final HeapBudget heap;
     private final Refill refill;
+    private final CancelledAuctions cancelled;
     private final Recovery recovery;
+    private final HeldInquiry heldInquiry;
     private final BatchServer batchServer;
     private final AuctionRun.Shared shared;
     private final Refusals refusals;
@@ -77,6 +82,8 @@ public final class Validator {
         this.heap = new HeapBudget(self, runs.values());
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
+        this.heldInquiry = new HeldInquiry(self, recovery);
+        this.cancelled = new CancelledAuctions(self, log, () -> refilled);
         this.batchServer = new BatchServer(self);
         this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::committedCents, heap);
         this.refusals = new Refusals(self, log, runs);
@@ -120,6 +127,11 @@ public final class Validator {
         return !refilled || !refill.isIdle();
     }
 
+    /** Whether it has yet to get back the batches of this cancelled auction. */
+    public boolean isCopying(Digest auction) {
+        return cancelled.isCopying(auction);
+    }
+
     /** An auction that this validator of the shard has sealed before its close, and so gives no more votes in. */
     public Optional<Listing> sealedEarly(int validator) {
         return runs.values().stream()
@@ -154,20 +166,22 @@ public final class Validator {
             case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
             case ResultMessage it -> copier.onMessage(from, it);
             case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
-            case Message.Ping(long sentNs) when neighbour -> self.send(from, new Message.Echo(sentNs));
+            case Message.Ping(long sentNs) -> self.send(from, new Message.Echo(sentNs));
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
             case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
             case RefillMessage it when neighbour -> refill.onMessage(sender, it);
+            case HoldingsMessage it when neighbour -> onHoldings(sender, it);
+            case LaneMessage.Batches it when neighbour && isCopying(it.auction()) -> cancelled.onBatches(sender, it);
             case LaneMessage.Batches it
             when neighbour && !runs.containsKey(it.auction()) -> refill.onBatches(sender, it);
             case LaneMessage it
             when neighbour && self.active() -> run(it.auction()).ifPresent(run -> run.onMessage(sender, it));
             case Message.Heartbeat _,
-                    Message.Ping _,
                     Message.Echo _,
                     RecoveryMessage _,
                     RefillMessage _,
+                    HoldingsMessage _,
                     LaneMessage _ -> {}
         }
     }
@@ -240,8 +254,20 @@ public final class Validator {
         return Optional.ofNullable(runs.get(auction));
     }
 
+    private void onHoldings(int sender, HoldingsMessage message) {
+        switch (message) {
+            case HoldingsMessage.AskHeld it -> heldInquiry.onQuestion(sender, it);
+            case HoldingsMessage.NotHeld it ->
+                run(it.auction())
+                        .ifPresent(run ->
+                                heldInquiry.onAnswer(sender, it, run.lanes().inheritance()));
+            case HoldingsMessage.AskLastTips(Digest auction) -> cancelled.onAsk(sender, auction);
+            case HoldingsMessage.LastTips it -> cancelled.onTips(sender, it);
+        }
+    }
+
     private boolean votes() {
-        return self.active() && !outgrown();
+        return self.active() && !outgrown() && !self.store().isStalled();
     }
 
     private boolean beat() {
@@ -255,6 +281,10 @@ public final class Validator {
         retireRuns();
         self.liveness().beat(votes(), backlogNs, mayRest, self::broadcast);
         refill.tick();
+        cancelled.tick();
+        if (self.active() && !refilled) {
+            runs.forEach((auction, run) -> heldInquiry.ask(auction, run.lanes().inheritance()));
+        }
         // Peers' recovery waits for this, so it must need no quorum: batches come from one peer, but rows may not.
         if (self.active()
                 && recovery.refilling()
@@ -266,6 +296,7 @@ public final class Validator {
                 && !recovery.refilling()
                 && log.holdsHistory()
                 && refill.isIdle()
+                && cancelled.isIdle()
                 && runs.values().stream().allMatch(AuctionRun::isRefilled);
         return true;
     }
@@ -300,6 +331,7 @@ public final class Validator {
             }
         }
         refill.follow();
+        cancelled.follow();
     }
 
     private Memory memoryFor(int validator, Optional<RecoveryMessage.Part> part) {

@@ -2,6 +2,7 @@ package gavel.node;
 
 import gavel.core.Peer;
 import gavel.core.log.LogArchive;
+import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.Refill;
 import gavel.node.keys.KeyFolder;
 import gavel.node.store.Archive;
@@ -53,7 +54,7 @@ public final class Maintenance implements AutoCloseable {
         }
         Path file = folder.resolve("%s-%s-validator-%d-shard-%d.zip"
                 .formatted(auction.name(), auction.id().toString().substring(0, 12), self.validator(), self.shard()));
-        // No store can tell whether it has all of a cancelled auction, so its file only ever grows.
+        // Stores differ in what they have of a cancelled auction beyond its receipts, so its file only ever grows.
         if (auction.stage() == Stage.CANCELLED && Presence.exists(file)) {
             archive.addLacking(file, auction.id());
         }
@@ -90,7 +91,9 @@ public final class Maintenance implements AutoCloseable {
 
     /** Whether the store has all of an ended auction, which one that is still refilling may not. */
     private boolean isWhole(Ended auction) {
-        return auction.stage() == Stage.CANCELLED || Refill.isWhole(store, auction.id());
+        return auction.stage() == Stage.CANCELLED
+                ? !CancelledAuctions.isOwed(store, ledger().ended().indexOf(auction))
+                : Refill.isWhole(store, auction.id());
     }
 
     private String unready(String what) {

@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
 
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
-            this.monitor = new Monitor(validator, core, network, site.log(Monitor.class));
+            this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             this.api = new Api(validator, core::arrive, monitor, requests);
             closers.push(api::close);
             core.execute(validator::start);
@@ -183,7 +183,7 @@ public final class Node implements AutoCloseable {
         Peer self = config.peerIn(cluster, keys);
         boolean isNew;
         // A damaged store is a lost disk, so it must not be swapped for an empty one here.
-        try (var database = new DataFolder(config.data()).openUndamaged(cluster, self)) {
+        try (var database = new DataFolder(config.data()).openForGenesis(cluster, self)) {
             isNew = markIfNew(database, self, mark);
         }
         keys.markGenesis(cluster, config.shard());
@@ -280,6 +280,9 @@ public final class Node implements AutoCloseable {
 
     private void deliver(Peer from, Message message) {
         if (inbound.test(from, message)) {
+            if (message instanceof Message.Echo) {
+                monitor.onEcho(from);
+            }
             validator.onMessage(from, message);
         }
     }

@@ -33,6 +33,8 @@ final class Ready extends ClusterAction {
     private static final int PATIENCE_SECONDS = 4;
     private static final String READY = "ready";
     private static final String RECOVERING = "recovering";
+    private static final String REFILLING = "refilling";
+    private static final String UNREACHABLE = "unreachable";
 
     /** One process's own word. Its clock is compared with this machine's. */
     record Readiness(
@@ -44,6 +46,8 @@ final class Ready extends ClusterAction {
             Optional<Long> clockAheadMs,
             Optional<Capacity> capacity) {}
 
+    private record Heard(Readiness said, Optional<Health> health) {}
+
     /** How many validators are ready, and how many could open a full shard, each in the shard that has fewest. */
     record Shown(int ready, int needed, int entriesPerShard, int largeEnough, List<Readiness> processes) {}
 
@@ -54,20 +58,27 @@ final class Ready extends ClusterAction {
     protected Exit run(Client client) {
         Cluster cluster = client.cluster();
         var successor = client.reader().successor();
-        List<CompletableFuture<Readiness>> asked = new ArrayList<>();
+        List<CompletableFuture<Heard>> asked = new ArrayList<>();
         for (int validator = 1; validator <= cluster.size(); validator++) {
             for (int shard = 0; shard < cluster.shards(); shard++) {
                 asked.add(ask(client, validator, shard)
-                        .thenApplyAsync(said -> explained(cluster, said), Thread::startVirtualThread));
+                        .thenApplyAsync(said -> withHealth(cluster, said), Thread::startVirtualThread));
             }
         }
-        List<Readiness> processes = Futures.await(Futures.all(asked));
+        List<Heard> heard = Futures.await(Futures.all(asked));
+        List<Readiness> processes =
+                heard.stream().map(process -> explained(process, heard)).toList();
         int ready = fewest(cluster, processes, process -> process.state().equals(READY));
         int largeEnough = fewest(
                 cluster,
                 processes,
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
         int spare = ready - cluster.quorum();
+        int working =
+                fewest(cluster, processes, process -> List.of(READY, REFILLING).contains(process.state()));
+        String shortfall = working >= cluster.quorum()
+                ? "it works only with some that are still refilling"
+                : "no auction can be opened, and bids may get no receipts";
         // A cluster that is not ready anyway may have too few validators up to say whether it has handed over.
         Futures.await(
                         spare >= 0
@@ -99,7 +110,7 @@ final class Ready extends ClusterAction {
                                 ready,
                                 cluster.size(),
                                 cluster.quorum(),
-                                spare >= 0 ? spare + " to spare" : "no bid can be acknowledged or opened",
+                                spare >= 0 ? spare + " to spare" : shortfall,
                                 Limits.ENTRIES_PER_SHARD,
                                 largeEnough));
         return spare >= 0 ? Exit.OK : Exit.UNAVAILABLE;
@@ -126,7 +137,7 @@ final class Ready extends ClusterAction {
                 })
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> new Readiness(
-                        validator, name, shard, "unreachable", Optional.empty(), Optional.empty(), Optional.empty()));
+                        validator, name, shard, UNREACHABLE, Optional.empty(), Optional.empty(), Optional.empty()));
     }
 
     private static String state(Cluster cluster, int validator, Status status) {
@@ -139,14 +150,29 @@ final class Ready extends ClusterAction {
         return status.voting().contains(validator) ? "without a quorum" : RECOVERING;
     }
 
-    /** A status says only that a process is not voting. Its health says why, and how much it can take. */
-    private static Readiness explained(Cluster cluster, Readiness said) {
-        Optional<Health> health =
-                said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard())));
-        String state = health.filter(it ->
-                        said.state().equals(RECOVERING) && (it.sealedEarly().isPresent() || it.lacksMemory()))
-                .map(Health::describe)
-                .orElse(said.state());
+    private static Heard withHealth(Cluster cluster, Readiness said) {
+        return new Heard(
+                said, said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard()))));
+    }
+
+    /** A status says only whether a process is voting. Its health says why not, what else it lacks, and how much it can take. */
+    private static Readiness explained(Heard process, List<Heard> all) {
+        Readiness said = process.said();
+        List<Health> shard = all.stream()
+                .filter(other -> other.said().shard() == said.shard())
+                .flatMap(other -> other.health().stream())
+                .toList();
+        String state = said.state();
+        if (state.equals(READY) || state.equals(RECOVERING)) {
+            state = process.health()
+                    .map(health -> health.ready() ? said.state() : health.describe())
+                    .orElse(UNREACHABLE);
+        }
+        if (state.equals(READY) || state.equals(REFILLING)) {
+            state = Health.unreachedByAll(shard)
+                    .map(above -> "cut off from shard " + above)
+                    .orElse(state);
+        }
         return new Readiness(
                 said.validator(),
                 said.name(),
@@ -154,7 +180,7 @@ final class Ready extends ClusterAction {
                 state,
                 said.hears(),
                 said.clockAheadMs(),
-                health.flatMap(Health::capacity));
+                process.health().flatMap(Health::capacity));
     }
 
     /** How many processes pass, in the shard that has fewest. */

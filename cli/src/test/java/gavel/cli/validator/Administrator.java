@@ -6,10 +6,12 @@ import gavel.cli.Gavel;
 import gavel.client.Futures;
 import gavel.core.Host;
 import gavel.core.Peer;
+import gavel.core.Store;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
+import gavel.node.watch.Health;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
@@ -26,10 +28,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,10 +44,43 @@ import java.util.stream.IntStream;
 final class Administrator implements AutoCloseable {
     record Ran(int exit, String text, String notes) {}
 
+    private record StalledStore(Store real) implements Store {
+        @Override
+        public boolean isStalled() {
+            return true;
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            real.put(key, value);
+        }
+
+        @Override
+        public void delete(byte[] prefix) {
+            real.delete(prefix);
+        }
+
+        @Override
+        public void afterSync(Runnable action) {
+            real.afterSync(action);
+        }
+
+        @Override
+        public Optional<byte[]> get(byte[] key) {
+            return real.get(key);
+        }
+
+        @Override
+        public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+            real.scan(prefix, visitor);
+        }
+    }
+
     private final Path folder;
     private final Function<Peer, Roster.Endpoint> addresses = Addresses.loopback();
     private final Map<String, Node> running = new HashMap<>();
-    private final Set<String> deaf = ConcurrentHashMap.newKeySet();
+    private final Map<String, BiPredicate<Peer, Message>> unheard = new ConcurrentHashMap<>();
+    private final Set<String> stalled = ConcurrentHashMap.newKeySet();
     private Duration clocksAhead = Duration.ZERO;
 
     Administrator(Path folder) {
@@ -81,6 +120,11 @@ final class Administrator implements AutoCloseable {
             }
 
             @Override
+            public Store store() {
+                return stalled.contains(config) ? new StalledStore(host.store()) : host.store();
+            }
+
+            @Override
             public void send(List<Peer> to, Message message) {
                 host.send(to, message);
             }
@@ -90,7 +134,8 @@ final class Administrator implements AutoCloseable {
                 Node.start(
                         NodeConfig.read(folder.resolve(config)),
                         clock,
-                        (_, message) -> !(deaf.contains(config) && message instanceof LaneMessage)));
+                        (from, message) ->
+                                !unheard.getOrDefault(config, (_, _) -> false).test(from, message)));
     }
 
     /** Stops whatever runs, and starts these with clocks that show this time. The commands keep the real one. */
@@ -102,7 +147,23 @@ final class Administrator implements AutoCloseable {
 
     /** From now on this process hears nothing about lanes, though it still sends its own and answers reads. */
     void deafen(String config) {
-        deaf.add(config);
+        deafen(config, (_, message) -> message instanceof LaneMessage);
+    }
+
+    void deafen(String config, BiPredicate<Peer, Message> to) {
+        unheard.put(config, to);
+    }
+
+    /** From now on this process's store says that it has stalled, or that it has not. */
+    void stall(String config, boolean stalls) {
+        var _ = stalls ? stalled.add(config) : stalled.remove(config);
+    }
+
+    /** Waits until the process's health says so. */
+    void await(String config, Predicate<Health> condition) throws InterruptedException {
+        while (!condition.test(running.get(config).health())) {
+            Thread.sleep(20);
+        }
     }
 
     /** Starts these, and waits until every running process is ready. */

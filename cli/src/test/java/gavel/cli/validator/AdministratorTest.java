@@ -182,6 +182,24 @@ class AdministratorTest {
     }
 
     @Test
+    void aSecondCeremonyForOneEpochLeavesTheFirstOnesStoresAlone() throws Exception {
+        List<String> two = List.of("a", "b");
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            for (String name : two) {
+                admin.init(attempt, name, 2, " --keys @keys-%s --data @data-%s".formatted(name, name));
+            }
+            admin.holdCeremony(
+                    attempt, two, "--name grid-%d --exchange %s".formatted(attempt, EXCHANGE.verifyingKey()));
+            for (String name : two) {
+                admin.ok("validator genesis @%d/%s/validator-1.json".formatted(attempt, name));
+            }
+            admin.start(attempt + "/a/validator-0.json", attempt + "/b/validator-0.json");
+        }
+        admin.start("1/a/validator-1.json", "1/b/validator-1.json", "2/a/validator-1.json", "2/b/validator-1.json");
+        assertThat(folder.resolve("data-a/shard-1").toFile().list()).hasSize(2).contains("epoch-1");
+    }
+
+    @Test
     void anInitThatWasCutShortCanBeRepeated() throws IOException {
         String init = "validator init @a --name a --endpoint 127.0.0.1:1:2 --endpoint 127.0.0.1:3:4";
         Path obstacle = Files.createDirectories(folder.resolve("a/validator-1.json"));

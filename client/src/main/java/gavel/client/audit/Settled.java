@@ -75,11 +75,6 @@ record Settled(
                         block.body().commands().stream().allMatch(command -> command.verify(cluster)),
                         Finding.Kind.LOG,
                         "block " + block.height() + " holds a command whose signatures do not verify"));
-        // A checkpoint has the id and the listing side by side.
-        Fault.unless(
-                auction.listing().id(cluster).equals(id),
-                Finding.Kind.LOG,
-                "the checkpoint has a listing that is not that of auction " + id);
         Result result = auction.result().orElseThrow().result();
         Fault.unless(
                 result.lots().size() == auction.listing().lots().size()

@@ -3,16 +3,20 @@ package gavel.core.lane;
 import gavel.core.Self;
 import gavel.core.Threshold;
 import gavel.protocol.close.Cut;
+import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.quorum.Checks;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a process takes over from its peers after a start, as if it were its own, and whether it holds all that yet. */
 public final class Inheritance {
@@ -26,7 +30,10 @@ public final class Inheritance {
     private final Replica replica;
     private final Repair repair;
     private final Map<LaneId, Integer> owed = new TreeMap<>();
-    private final Map<LaneId, Integer> owedInFlight = new TreeMap<>();
+
+    /** The batches above the tips that it may have voted for, each with the peers that have said that they lack it. */
+    private final Map<BatchId, BitSet> owedInFlight = new LinkedHashMap<>();
+
     private boolean overflowed;
 
     Inheritance(Self self, Replica replica, Repair repair) {
@@ -72,14 +79,12 @@ public final class Inheritance {
     public void inherit(Map<Integer, Memory> memories) {
         memories.values().forEach(memory -> replica.absorb(memory.certificates()));
         memories.values().forEach(memory -> memory.claims().forEach(this::inherit));
-        memories.forEach((peer, memory) -> inherit(peer, memory.promises()));
+        memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));
         long latestAimNs = replica.votes().floorNs() + Limits.AIM_PAST_FLOOR_NS;
         memories.values().forEach(memory -> replica.acked(Math.min(memory.ackedNs(), latestAimNs)));
         for (Lane lane : replica.lanes()) {
             owed.put(lane.id(), lane.height());
-            lane.promises()
-                    .forEach(promise ->
-                            owedInFlight.merge(lane.id(), promise.batch().number(), Math::max));
+            lane.promises().forEach(this::oweInFlight);
         }
         replica.save();
         repair.fetchAll();
@@ -92,19 +97,43 @@ public final class Inheritance {
     }
 
     /**
-     * The same for the inherited votes in flight, whose certificates liars may be holding back. A liar can promise a
-     * batch that nobody has, or more than the limits allow, and so keep this false until the cut: no progress may
+     * The same for the inherited votes in flight, whose certificates liars may be holding back. A liar can give honest
+     * peers more rival batches than one process has room for, and so keep this false until the cut: no progress may
      * depend on it.
      */
     public boolean holdsVotesInFlight() {
         boolean holdsTheCut = replica.isCut() && replica.lanes().stream().allMatch(lane -> lane.held() >= lane.goal());
-        return (!overflowed || holdsTheCut)
-                && owedInFlight.entrySet().stream()
-                        .allMatch(debt -> replica.lane(debt.getKey()).holdsAllThatMayCount(debt.getValue()));
+        return (!overflowed || holdsTheCut) && owedInFlight.keySet().stream().allMatch(this::holdsAllThatMayCount);
     }
 
-    /** Takes the promises that their owners have signed. The peer that named them is asked first for their batches. */
-    void inherit(int peer, List<Promise> offered) {
+    /** The votes in flight that are still owed, less those whose batches this peer has said that it lacks. */
+    public Stream<BatchId> mayBeHeldBy(int peer) {
+        return owedInFlight.entrySet().stream()
+                .filter(debt -> !debt.getValue().get(peer) && !holdsAllThatMayCount(debt.getKey()))
+                .map(Map.Entry::getKey);
+    }
+
+    /**
+     * A peer lacked these when it knew of this boot. What q-1 lacked is not owed. Its promise stays, so that no rival
+     * gets a vote.
+     */
+    public void notHeldBy(int peer, List<BatchId> batches) {
+        for (BatchId batch : batches) {
+            BitSet lackedBy = owedInFlight.get(batch);
+            if (lackedBy != null && peer != self.validator()) {
+                lackedBy.set(peer);
+                if (lackedBy.cardinality() >= self.cluster().quorum() - 1) {
+                    owedInFlight.remove(batch);
+                }
+            }
+        }
+    }
+
+    /**
+     * Takes the promises that their owners have signed, as far as there is room. The peer that named them is asked first
+     * for their batches. Returns those that were signed and news.
+     */
+    List<Promise> inherit(int peer, List<Promise> offered) {
         List<Promise> news = offered.stream()
                 .limit(Cut.MAX_POINTS)
                 .filter(promise -> replica.find(promise.batch().lane())
@@ -115,18 +144,31 @@ public final class Inheritance {
         List<BooleanSupplier> verdicts = news.stream()
                 .map(promise -> promise.check(replica.auction(), self.shard(), checks))
                 .toList();
-        for (int i = 0; i < news.size(); i++) {
-            Promise promise = news.get(i);
-            if (!verdicts.get(i).getAsBoolean()) {
-                continue;
-            }
+        List<Promise> signed = IntStream.range(0, news.size())
+                .filter(i -> verdicts.get(i).getAsBoolean())
+                .mapToObj(news::get)
+                .toList();
+        for (Promise promise : signed) {
             if (replica.mayOpen(promise.batch().lane())) {
                 replica.promise(promise);
                 repair.offer(promise.batch(), peer);
-            } else {
-                overflowed |= !self.active();
             }
         }
+        return signed;
+    }
+
+    private void oweInFlight(Promise promise) {
+        owedInFlight.putIfAbsent(promise.batch(), new BitSet());
+    }
+
+    /** Whether the batch is held, or else whatever has been certified in its place, or the cut leaves that place out. */
+    private boolean holdsAllThatMayCount(BatchId batch) {
+        return replica.find(batch.lane())
+                .map(lane -> lane.held() >= Math.min(batch.number(), lane.goal())
+                        && (replica.isCut()
+                                || batch.number() <= lane.height()
+                                || (lane.promised(batch) && !lane.misses(batch))))
+                .orElse(replica.isCut());
     }
 
     private void inherit(Claim claim) {

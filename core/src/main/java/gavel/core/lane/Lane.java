@@ -52,7 +52,6 @@ final class Lane {
     private final Stamps<Stamp> recorded = new Stamps<>();
     private final Stamps<Claim> claims = new Stamps<>();
     private final BitSet restamped = new BitSet();
-    private int overflowedAt;
     private int certifiedEntries;
     private int recordsWeight;
     private int looseWeight;
@@ -170,11 +169,7 @@ final class Lane {
             return false;
         }
         List<Promise> rivals = promises.computeIfAbsent(batch.number(), _ -> new ArrayList<>(1));
-        if (rivals.size() == RIVALS) {
-            overflowedAt = Math.max(overflowedAt, batch.number());
-            return false;
-        }
-        return rivals.add(promise);
+        return rivals.size() < RIVALS && rivals.add(promise);
     }
 
     boolean promised(BatchId batch) {
@@ -234,17 +229,6 @@ final class Lane {
     int lowestMissingWith(int number) {
         Integer below = certifiedAboveChain.lowerKey(number);
         return number > Math.max(height(), cutHeight) ? number : (below == null ? chain.size() : below) + 1;
-    }
-
-    /** Whether every batch up to this number that the cut could name is held, be its certificate known here or not. */
-    boolean holdsAllThatMayCount(int number) {
-        return held() >= Math.min(number, goal())
-                && (cut != null
-                        || number <= height()
-                        || (overflowedAt <= height()
-                                && promises().stream()
-                                        .map(Promise::batch)
-                                        .noneMatch(batch -> batch.number() <= number && misses(batch))));
     }
 
     /** The last batch that this process should come to hold. */

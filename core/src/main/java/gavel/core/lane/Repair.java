@@ -28,9 +28,9 @@ import java.util.stream.Collectors;
  * with no signature to check.
  */
 final class Repair {
-    private record Fetched(StoredBatch batch, BatchId id, MerkleTree tree) {}
+    record Fetched(StoredBatch batch, BatchId id, MerkleTree tree) {}
 
-    private static final Duration FETCH_WAIT = Duration.ofMillis(250);
+    static final Duration FETCH_WAIT = Duration.ofMillis(250);
     private static final int FETCHES_PER_LANE = 4;
     private static final int ROUNDS_PER_COMPARISON = 3;
 
@@ -192,7 +192,7 @@ final class Repair {
     }
 
     /** The leading batches that match their headers, from the one asked for down. */
-    private static Optional<List<Fetched>> chained(Cluster cluster, LaneMessage.Batches reply) {
+    static Optional<List<Fetched>> chained(Cluster cluster, LaneMessage.Batches reply) {
         List<Fetched> sound = new ArrayList<>();
         Digest expected = reply.asked().digest();
         for (StoredBatch batch : reply.batches()) {

@@ -16,7 +16,8 @@ public sealed interface Message
                 LogMessage,
                 TallyMessage,
                 ResultMessage,
-                RefillMessage {
+                RefillMessage,
+                HoldingsMessage {
     /** No encoded message is longer. */
     int MAX_BYTES = 32 << 20;
 

@@ -108,6 +108,17 @@ public final class Recovery {
         }
     }
 
+    /** This start's boot. Only once recovery has ended. */
+    Boot boot() {
+        return question.boot().orElseThrow();
+    }
+
+    /** Takes a peer's word of its own boot, and says whether every later vote will know of it. */
+    boolean registers(int sender, Boot boot) {
+        boots.learn(List.of(boot));
+        return boot.validator() == sender && self.boots().of(sender) >= boot.number();
+    }
+
     public boolean refilling() {
         return refilling;
     }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A validator on an empty disk takes over what its peers remember. */
 class InheritanceTest {
@@ -77,6 +78,32 @@ class InheritanceTest {
         Stream.of(rivals).forEach(rival -> bench.serve(4, rival));
         assertThat(inheritance.holdsVotesInFlight()).isFalse();
         bench.logCut();
+        assertThat(inheritance.holdsVotesInFlight()).isTrue();
+    }
+
+    @Test
+    void aThirdRivalThatEnoughPeersLackIsNotOwedAndStillGetsNoVote() {
+        Batch[] rivals = {first(bid(2)), first(bid(3))};
+        inheritPromises(2, rivals);
+        inheritPromises(3, one);
+        Stream.of(rivals).forEach(rival -> bench.serve(4, rival));
+        inheritance.notHeldBy(3, List.of(one.id()));
+        assertThat(inheritance.holdsVotesInFlight()).isFalse();
+        inheritance.notHeldBy(4, List.of(one.id()));
+        assertThat(inheritance.holdsVotesInFlight()).isTrue();
+        assertThat(bench.propose(one)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a liar that gives honest peers three rival batches keeps a process that starts unready until the cut",
+            withExceptions = AssertionError.class)
+    void aThirdRivalThatHonestPeersHoldDoesNotKeepItUnready() {
+        Batch[] rivals = {first(bid(2)), first(bid(3))};
+        inheritPromises(2, rivals);
+        inheritPromises(3, one);
+        Stream.of(rivals[0], rivals[1], one).forEach(rival -> bench.serve(3, rival));
         assertThat(inheritance.holdsVotesInFlight()).isTrue();
     }
 

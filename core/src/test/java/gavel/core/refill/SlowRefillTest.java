@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Validator 1 gets a new disk, and batches reach it slowly or not at all. */
 class SlowRefillTest {
-    private final SettledShard shard = new SettledShard();
+    private final SmallShard shard = SmallShard.settled();
 
     /** All peers share a link that takes 2 s for each batch with bids. */
     @Test
@@ -31,7 +31,7 @@ class SlowRefillTest {
             freeAtNs[0] = Math.max(freeAtNs[0], shard.agenda.nowNs()) + (large ? 2_000_000_000L : 0);
             shard.agenda.after(Duration.ofNanos(freeAtNs[0] - shard.agenda.nowNs()), () -> deliver.accept(sent));
         };
-        int needed = SettledShard.SIZE * SettledShard.BATCHES_PER_LANE;
+        int needed = SmallShard.SIZE * SmallShard.BATCHES_PER_LANE;
         shard.replaceFirstDisk();
         assertThat(shard.refillsWithin(Duration.ofSeconds(3L * needed))).isTrue();
         assertThat(carried[0]).isBetween(needed, needed * 5 / 4);

@@ -102,6 +102,9 @@ final class OwnEntryRoute {
         }
         String account = backend.ledger().account(key).orElseThrow().name();
         backend.requireHere(account);
+        if (backend.validator().isCopying(auction)) {
+            throw incomplete();
+        }
         List<Digest> unsettled =
                 backend.ledger().unsettled().stream().map(Auction::id).toList();
         List<Held> news =
@@ -154,7 +157,7 @@ final class OwnEntryRoute {
             backend.requireUnarchived(auction);
             // A part would count towards the asker's quorum as the whole, and be kept.
             if (settled && !ended.containsKey(auction) && !Refill.isWhole(self.store(), auction)) {
-                throw new Problem(Problem.Kind.NOT_READY, "it has yet to fetch all of this auction");
+                throw incomplete();
             }
             index = ended.computeIfAbsent(auction, this::storedIndex);
             ended.putLast(auction, index);
@@ -163,6 +166,10 @@ final class OwnEntryRoute {
             }
         }
         return index;
+    }
+
+    private static Problem incomplete() {
+        return new Problem(Problem.Kind.NOT_READY, "it has yet to fetch all of this auction");
     }
 
     private EntryIndex storedIndex(Digest auction) {

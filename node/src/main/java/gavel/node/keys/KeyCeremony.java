@@ -9,6 +9,7 @@ import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.net.Network;
 import gavel.node.net.Site;
+import gavel.node.store.DataFolder;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
@@ -131,12 +132,17 @@ public final class KeyCeremony {
             if (!Presence.exists(config.cluster())) {
                 ClusterFile.write(config.cluster(), cluster);
             }
-            if (earlier.isPresent()) {
-                Node.genesisIfAllAgree(config);
-            } else {
-                Node.genesis(config);
+            try {
+                if (earlier.isPresent()) {
+                    Node.genesisIfAllAgree(config);
+                } else {
+                    new DataFolder(config.data()).keepApart(cluster);
+                    Node.genesis(config);
+                }
+            } finally {
+                // The others may need its transcript, whatever is wrong with its disk.
+                ceremony.linger(new Finished(share.transcript()));
             }
-            ceremony.linger(new Finished(share.transcript()));
             return cluster;
         }
     }

@@ -47,8 +47,46 @@ public record DataFolder(Path path) {
         }
     }
 
+    private static final class OtherOwnerException extends IllegalArgumentException {
+        private static final long serialVersionUID = 1;
+
+        final boolean sameCluster;
+
+        OtherOwnerException(Path folder, Owner found, Owner own) {
+            super("%s holds the data of %s, and this is %s".formatted(folder, found, own));
+            this.sameCluster = found.cluster().equals(own.cluster());
+        }
+    }
+
     public Path store(Cluster cluster) {
-        return path.resolve("epoch-" + cluster.roster().epoch());
+        return Presence.isFolder(apart(cluster)) ? apart(cluster) : usual(cluster);
+    }
+
+    /**
+     * For a cluster that has no store yet. If an earlier ceremony has made one for the same epoch, this cluster gets a
+     * folder of its own, since nothing here shows which of the two will be used.
+     */
+    public void keepApart(Cluster cluster) {
+        try {
+            if (hasContent(usual(cluster))) {
+                DurableFiles.createFolder(apart(cluster));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Like {@link #openUndamaged}, but {@link #keepApart keeps apart} from another cluster's store. */
+    public Database openForGenesis(Cluster cluster, Peer peer) {
+        try {
+            return openUndamaged(cluster, peer);
+        } catch (OtherOwnerException e) {
+            if (e.sameCluster) {
+                throw e;
+            }
+            keepApart(cluster);
+            return openUndamaged(cluster, peer);
+        }
     }
 
     /**
@@ -62,8 +100,9 @@ public record DataFolder(Path path) {
             if (!e.damage()) {
                 throw e;
             }
-            setAside(store(cluster), String.valueOf(e.getMessage()));
-            return openUndamaged(cluster, peer);
+            Path folder = store(cluster);
+            setAside(folder, String.valueOf(e.getMessage()));
+            return open(folder, Owner.of(cluster, peer));
         }
     }
 
@@ -74,6 +113,15 @@ public record DataFolder(Path path) {
             throw unopened(folder, why, true, new IOException(why));
         });
         return open(folder, Owner.of(cluster, peer));
+    }
+
+    private Path usual(Cluster cluster) {
+        return path.resolve("epoch-" + cluster.roster().epoch());
+    }
+
+    private Path apart(Cluster cluster) {
+        return path.resolve("epoch-%d-%s"
+                .formatted(cluster.roster().epoch(), cluster.id().toString().substring(0, 12)));
     }
 
     private static Optional<String> evidentDamage(Path folder) {
@@ -94,8 +142,8 @@ public record DataFolder(Path path) {
 
     private static Database open(Path folder, Owner owner) {
         Database database = new Database(folder, WriteLog.STANDARD_BYTES, tables -> {
-            tables.requireEveryFile();
             tables.get(OWNER_KEY).ifPresent(json -> requireOwner(folder, json, owner));
+            tables.requireEveryFile();
             tables.deleteStrayBlobs();
         });
         try {
@@ -127,8 +175,7 @@ public record DataFolder(Path path) {
         Owner found = new FileFormat<>("store", Math.clamp(version, FIRST_VERSION, OWNER.version()), Owner.class, false)
                 .decode(json, folder.toString());
         if (!found.equals(owner)) {
-            throw new IllegalArgumentException(
-                    "%s holds the data of %s, and this is %s".formatted(folder, found, owner));
+            throw new OtherOwnerException(folder, found, owner);
         }
     }
 

@@ -2,6 +2,8 @@ package gavel.node.store;
 
 import gavel.core.Store;
 import gavel.node.store.Database.Change;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +36,23 @@ public final class DiskStore implements Store, AutoCloseable {
 
     private static final int OVERHEAD_BYTES = 64;
 
+    /** Longer than a write waits in a rush for the tables to catch up with the log. */
+    public static final Duration STALLED = Duration.ofSeconds(10);
+
+    private static final long IDLE = Long.MIN_VALUE;
+
+    /** Every table's keys start with a zero byte, so this is none of theirs. */
+    private static final byte[] PROBE_KEY = "probe".getBytes(StandardCharsets.US_ASCII);
+
+    private static final long PROBE_AFTER_NS = Duration.ofSeconds(2).toNanos();
+
     private record Step(@Nullable Change change, @Nullable Runnable action, long bytes) {}
 
     private final Database database;
     private final Executor core;
     private final Consumer<Throwable> onFailure;
     private final LongConsumer onSyncNs;
+    private final LongSupplier clockNs;
     private final Queue<Step> steps = new ArrayDeque<>();
     private final Thread writer;
     private long queuedBytes;
@@ -46,11 +60,26 @@ public final class DiskStore implements Store, AutoCloseable {
     /** How much must be queued to wake the writer, if no sync is asked for. */
     private long wakingBytes;
 
+    /** When the writer began what it is doing now. */
+    private volatile long busySinceNs = IDLE;
+
+    private volatile long syncedNs;
     private volatile boolean growingLog;
     private volatile boolean stopped;
 
     /** Takes over the database. {@code onSyncNs} is told how long each synced commit took. */
     public DiskStore(Database database, Executor core, Consumer<Throwable> onFailure, LongConsumer onSyncNs) {
+        this(database, core, onFailure, onSyncNs, System::nanoTime);
+    }
+
+    DiskStore(
+            Database database,
+            Executor core,
+            Consumer<Throwable> onFailure,
+            LongConsumer onSyncNs,
+            LongSupplier clockNs) {
+        this.clockNs = clockNs;
+        this.syncedNs = clockNs.getAsLong();
         this.database = database;
         this.core = core;
         this.onFailure = onFailure;
@@ -71,6 +100,20 @@ public final class DiskStore implements Store, AutoCloseable {
     @Override
     public void afterSync(Runnable action) {
         queue(new Step(null, action, OVERHEAD_BYTES));
+    }
+
+    @Override
+    public boolean isStalled() {
+        long sinceNs = busySinceNs;
+        return sinceNs != IDLE && clockNs.getAsLong() - sinceNs > STALLED.toNanos();
+    }
+
+    /** Syncs a write if there has been none for a while, since only a write can show that the disk has stalled. */
+    public void probe() {
+        if (busySinceNs == IDLE && clockNs.getAsLong() - syncedNs > PROBE_AFTER_NS) {
+            put(PROBE_KEY, new byte[0]);
+            afterSync(() -> {});
+        }
     }
 
     /**
@@ -170,11 +213,13 @@ public final class DiskStore implements Store, AutoCloseable {
         try {
             boolean unsynced = false;
             for (List<Step> group = nextGroup(); !stopped; group = nextGroup()) {
+                busySinceNs = clockNs.getAsLong();
                 if (group.isEmpty()) {
                     growingLog = database.growLog();
                 } else {
                     unsynced = commit(group, unsynced);
                 }
+                busySinceNs = IDLE;
             }
         } catch (RuntimeException | Error e) {
             failed(e);
@@ -198,9 +243,10 @@ public final class DiskStore implements Store, AutoCloseable {
         }
         Runnable runActions = () -> actions.forEach(Runnable::run);
         if (unsynced || !changes.isEmpty()) {
-            long startNs = System.nanoTime();
+            long startNs = clockNs.getAsLong();
             database.write(changes, () -> {
-                onSyncNs.accept(System.nanoTime() - startNs);
+                syncedNs = clockNs.getAsLong();
+                onSyncNs.accept(syncedNs - startNs);
                 core.execute(runActions);
             });
         } else {

@@ -68,6 +68,7 @@ public final class Doctor {
         answered(List.of(own)).forEach(process -> doctor.checkWarmth(process.health()));
         Jvm.whyNoVectors().ifPresent(cause -> doctor.find("java", Level.FAIL, "%s", cause));
         doctor.checkPeers(own, others);
+        doctor.checkUplinks(all);
         doctor.checkClock(others);
         doctor.checkVersions(all);
         return List.copyOf(doctor.findings);
@@ -176,6 +177,15 @@ public final class Doctor {
                     Health.explainEarlySeal(health.sealedEarly().get()));
         } else if (health.lacksMemory()) {
             find("process", Level.FAIL, "it %s", Health.OUTGROWN);
+        } else if (health.waitsForDisk()) {
+            find("process", Level.FAIL, "it %s", Health.STALLED);
+        } else if (health.voting() < health.quorum()) {
+            find(
+                    "process",
+                    Level.FAIL,
+                    "it hears %d voting, itself included, and needs %d",
+                    health.voting(),
+                    health.quorum());
         } else if (health.refilling()) {
             find("process", Level.WARN, "it is voting, and still fetching what it missed or lost");
         } else {
@@ -213,7 +223,8 @@ public final class Doctor {
                 others.stream().filter(Probe.Silent.class::isInstance).toList();
         boolean down = answered(List.of(own))
                 .anyMatch(process -> process.health().sealedEarly().isPresent()
-                        || process.health().lacksMemory());
+                        || process.health().lacksMemory()
+                        || process.health().waitsForDisk());
         boolean enough = voting + (down ? 0 : 1) >= cluster.quorum();
         find(
                 "peers",
@@ -242,6 +253,15 @@ public final class Doctor {
                         cutOff);
             }
         }
+    }
+
+    private void checkUplinks(List<Probe> all) {
+        Health.unreachedByAll(answered(all).map(Probe.Answered::health).toList())
+                .ifPresent(above -> find(
+                        "peers",
+                        Level.FAIL,
+                        "no process of this shard reaches shard %d, so no auction can open; check firewalls",
+                        above));
     }
 
     private void checkClock(List<Probe> others) {

@@ -6,6 +6,7 @@ import gavel.core.Validator;
 import gavel.node.Release;
 import gavel.node.net.Greeting;
 import gavel.node.net.Network;
+import gavel.node.store.DiskStore;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
  * @param outgrown whether its peers have taken more entries than its heap holds. It is absent only from the answer
  *     of an earlier release
+ * @param diskStalled whether a write has waited for too long. The same
+ * @param unreachedShards those that its shard's cut and tally go to, and in which it does not reach its validator's process. The same
  * @param warmth the same
  * @param capacity the same
  * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early
@@ -36,6 +39,8 @@ public record Health(
         boolean refilling,
         Optional<String> sealedEarly,
         Optional<Boolean> outgrown,
+        Optional<Boolean> diskStalled,
+        Optional<List<Integer>> unreachedShards,
         Optional<Warmth> warmth,
         Optional<Capacity> capacity,
         int voting,
@@ -49,11 +54,14 @@ public record Health(
     static final String OUTGROWN = "has too small a heap for what its peers have taken, and counts as down until those "
             + "auctions end or it is started with more";
 
+    static final String STALLED = "has waited over %d s for its disk, and counts as down until the disk answers"
+            .formatted(DiskStore.STALLED.toSeconds());
+
     /** Another process of the shard, with the reason if there is no connection to it. */
     public record Neighbour(int validator, boolean alive, boolean voting, Optional<String> problem) {}
 
     /** Runs on the core thread. */
-    static Health of(Validator validator, Network<?> network, Warmth warmth) {
+    static Health of(Validator validator, Network<?> network, Uplinks uplinks, Warmth warmth) {
         Self self = validator.self();
         Liveness liveness = self.liveness();
         List<Integer> voting = validator.voting();
@@ -75,6 +83,8 @@ public record Health(
                 validator.refilling(),
                 validator.sealedEarly(self.validator()).map(Listing::name),
                 Optional.of(validator.outgrown()),
+                Optional.of(self.store().isStalled()),
+                Optional.of(uplinks.unreachedShards()),
                 Optional.of(warmth),
                 Optional.of(Capacity.ofThisProcess()),
                 voting.size(),
@@ -86,7 +96,7 @@ public record Health(
 
     /** Whether it can give receipts now, and another process may safely be restarted as far as this one goes. */
     public boolean ready() {
-        return active && !refilling && sealedEarly.isEmpty() && !lacksMemory() && voting >= quorum;
+        return active && !refilling && sealedEarly.isEmpty() && !lacksMemory() && !waitsForDisk() && voting >= quorum;
     }
 
     /** "ready", or in a few words the first reason why it is not. */
@@ -97,6 +107,8 @@ public record Health(
             return "sealed early";
         } else if (lacksMemory()) {
             return "short of memory";
+        } else if (waitsForDisk()) {
+            return "waiting for its disk";
         } else if (voting < quorum) {
             return "without a quorum";
         }
@@ -110,6 +122,20 @@ public record Health(
 
     public boolean lacksMemory() {
         return outgrown.orElse(false);
+    }
+
+    public boolean waitsForDisk() {
+        return diskStalled.orElse(false);
+    }
+
+    /** A shard that none of these processes of one shard reaches. One that does passes everything on for the rest. */
+    public static Optional<Integer> unreachedByAll(List<Health> shard) {
+        return shard.stream()
+                .flatMap(health -> health.unreachedShards.orElse(List.of()).stream())
+                .filter(above -> shard.stream()
+                        .allMatch(health ->
+                                health.unreachedShards.orElse(List.of()).contains(above)))
+                .findFirst();
     }
 
     public boolean skewed() {

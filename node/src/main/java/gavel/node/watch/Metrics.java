@@ -63,7 +63,7 @@ public final class Metrics {
                 () -> monitor.health().refilling());
         flag("warming", "Whether its practice auctions are under way", () -> monitor.warmth() == Warmth.UNDER_WAY);
         flag("warm", "Whether /health/warm passes", () -> monitor.warmth() == Warmth.WARM);
-        flag("ready", "Whether /health/ready passes", () -> monitor.health().ready());
+        flag("ready", "Whether /health/ready passes", monitor::ready);
         gauge(
                 "validators_voting",
                 "Processes of this shard heard voting, with this one",

@@ -1,11 +1,13 @@
 package gavel.node.watch;
 
 import gavel.core.CloseTimes;
+import gavel.core.Peer;
 import gavel.core.Validator;
 import gavel.node.host.CoreThread;
 import gavel.node.host.ProcessHost;
 import gavel.node.net.Network;
 import gavel.node.net.Unread;
+import gavel.node.store.DiskStore;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
@@ -25,6 +27,8 @@ public final class Monitor {
     private final Validator validator;
     private final CoreThread core;
     private final Network<?> network;
+    private final DiskStore store;
+    private final Uplinks uplinks;
     private volatile Health health;
     private volatile long lookedNs = System.nanoTime();
     private volatile long lateNs;
@@ -35,12 +39,14 @@ public final class Monitor {
     private List<CloseTimes.Times> loggedTimes = List.of();
 
     /** Call it before the core thread starts. */
-    public Monitor(Validator validator, CoreThread core, Network<?> network, Logger log) {
+    public Monitor(Validator validator, CoreThread core, Network<?> network, DiskStore store, Logger log) {
         this.log = log;
         this.validator = validator;
         this.core = core;
         this.network = network;
-        this.health = Health.of(validator, network, warmth);
+        this.store = store;
+        this.uplinks = new Uplinks(validator.self());
+        this.health = Health.of(validator, network, uplinks, warmth);
         this.logged = health;
         core.after(PERIOD, this::look);
     }
@@ -60,7 +66,7 @@ public final class Monitor {
 
     public void warmth(Warmth reached) {
         warmth = reached;
-        core.execute(() -> health = Health.of(validator, network, warmth));
+        core.execute(() -> health = Health.of(validator, network, uplinks, warmth));
     }
 
     /** How long the core thread's queue is, in time. */
@@ -71,8 +77,17 @@ public final class Monitor {
     public void mount(Router router) {
         router.get("/health").handler(request -> reply(request, true));
         router.get("/health/live").handler(request -> reply(request, live()));
-        router.get("/health/ready").handler(request -> reply(request, live() && health.ready()));
+        router.get("/health/ready").handler(request -> reply(request, ready()));
         router.get("/health/warm").handler(request -> reply(request, warmth == Warmth.WARM));
+    }
+
+    /** On the core's thread. */
+    public void onEcho(Peer from) {
+        uplinks.onEcho(from);
+    }
+
+    boolean ready() {
+        return live() && health.ready();
     }
 
     private boolean live() {
@@ -91,8 +106,10 @@ public final class Monitor {
         long nowNs = System.nanoTime();
         lateNs = Math.max(0, nowNs - lookedNs - PERIOD.toNanos());
         lookedNs = nowNs;
+        store.probe();
+        uplinks.tick();
         Health before = logged;
-        Health now = Health.of(validator, network, warmth);
+        Health now = Health.of(validator, network, uplinks, warmth);
         nextCloseNs = validator.log().ledger().unsettled().stream()
                 .mapToLong(auction -> auction.listing().closeNs())
                 .min()
@@ -107,6 +124,11 @@ public final class Monitor {
         }
         if (now.lacksMemory() && !before.lacksMemory()) {
             log.warn("it {}", Health.OUTGROWN);
+        }
+        if (now.waitsForDisk() && !before.waitsForDisk()) {
+            log.warn("it {}", Health.STALLED);
+        } else if (before.waitsForDisk() && !now.waitsForDisk()) {
+            log.info("the disk answers again");
         }
         if (before.refilling() && !now.refilling()) {
             log.info("the store holds all that this process may once have held");

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,9 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +245,46 @@ class StoreTest {
         try (DiskStore store = open()) {
             assertThatThrownBy(this::open).hasMessageContaining("another process has it open");
             assertThat(lastBytes(store, 1)).hasSize(10);
+        }
+    }
+
+    @Test
+    void anotherOwnersStoreIsNotSetAsideForALostBlobFile() throws Exception {
+        fill();
+        open().close();
+        Files.delete(file(".blob"));
+        assertThatThrownBy(() -> data.open(cluster, new Peer(2, 0)).close())
+                .hasMessageContaining("holds the data of validator 1, shard 0");
+        assertThat(count(data.path())).isOne();
+    }
+
+    @Test
+    void aCommitThatDoesNotEndStallsTheStoreUntilItDoes() throws Exception {
+        AtomicLong clockNs = new AtomicLong();
+        Semaphore syncing = new Semaphore(0);
+        Semaphore disk = new Semaphore(0);
+        LongConsumer slowly = _ -> {
+            syncing.release();
+            disk.acquireUninterruptibly();
+        };
+        try (DiskStore store =
+                new DiskStore(data.open(cluster, SELF), Runnable::run, failures::add, slowly, clockNs::get)) {
+            try {
+                clockNs.addAndGet(Duration.ofHours(1).toNanos());
+                assertThat(store.isStalled()).as("idle").isFalse();
+                store.probe();
+                syncing.acquire();
+                clockNs.addAndGet(Duration.ofSeconds(9).toNanos());
+                assertThat(store.isStalled()).isFalse();
+                clockNs.addAndGet(Duration.ofSeconds(2).toNanos());
+                assertThat(store.isStalled()).isTrue();
+            } finally {
+                disk.release(10);
+            }
+            store.put(key(1, 1), new byte[1]);
+            sync(store);
+            assertThat(store.isStalled()).isFalse();
+            assertThat(lastBytes(store, 1)).containsExactly(1);
         }
     }
 

@@ -16,6 +16,7 @@ class HealthTest {
         "true, true, false, 2, without a quorum",
         "true, false, true, 3, sealed early",
         "true, false, false, 3, short of memory",
+        "true, false, false, 3, waiting for its disk",
         "false, true, false, 0, recovering"
     })
     void onlyAReadyProcessIsCalledReady(boolean active, boolean refilling, boolean sealed, int voting, String state) {
@@ -30,6 +31,8 @@ class HealthTest {
                 refilling,
                 sealedEarly,
                 Optional.of(state.equals("short of memory")),
+                Optional.of(state.equals("waiting for its disk")),
+                Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
                 voting,

@@ -8,16 +8,19 @@ import gavel.core.Peer;
 import gavel.core.TestCluster;
 import gavel.core.Validator;
 import gavel.core.VirtualHost;
+import gavel.core.lane.LaneStore;
 import gavel.core.lane.Sender;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +30,20 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Six whole validators in memory, with a quorum of four, that have settled an auction with many batches in each lane. */
-final class SettledShard {
+/** Six whole validators in memory, with a quorum of four, and an auction with many batches in each lane. */
+final class SmallShard {
     /** Stands between the others and validator 1. */
     interface Link {
         void carry(int from, Message message, Consumer<Message> deliver);
     }
 
+    interface Loss {
+        boolean hits(int from, int to, Message message);
+    }
+
     static final int SIZE = 6;
     static final int BATCHES_PER_LANE = 12;
+    static final int BIDS_PER_BATCH = 3;
 
     private static final TestCluster KEYS = TestCluster.of(SIZE, 4, 1);
     private static final Duration HOP = Duration.ofMillis(2);
@@ -43,36 +51,70 @@ final class SettledShard {
     final Agenda agenda = new Agenda();
     final Digest auction;
     Link toFirst = (_, message, deliver) -> deliver.accept(message);
+    Loss loss = (_, _, _) -> false;
 
     private final Random random = new Random(1);
+    private final SigningKey anna = SigningKey.generate(random);
+    private final Sealer sealer;
     private final Map<Integer, NetworkedHost> hosts = new TreeMap<>();
     private final Map<Integer, Validator> validators = new TreeMap<>();
 
-    SettledShard() {
+    private SmallShard(Duration close) {
         for (int validator = 1; validator <= SIZE; validator++) {
             start(validator, Validator::genesis);
         }
-        SigningKey anna = SigningKey.generate(random);
-        Listing listing = new Listing("day", Duration.ofSeconds(8).toNanos(), List.of(Listing.Lot.named("north")));
+        Listing listing = new Listing("day", close.toNanos(), List.of(Listing.Lot.named("north")));
         auction = listing.id(KEYS.cluster());
-        Sealer sealer = new Sealer(KEYS.cluster(), auction);
+        sealer = new Sealer(KEYS.cluster(), auction);
         agenda.runFor(Duration.ofSeconds(1));
         order(new Instruction.Enrol(List.of(new Instruction.Enrolment("anna", anna.verifyingKey(), Optional.empty()))));
         order(new Instruction.Credit("in", List.of(new Instruction.Transfer("anna", new Money(1_000)))));
         order(new Instruction.ListAuction(listing, sealer.reserves(List.of(Money.ZERO), random)));
-        var draft = new Sealer.Draft(new Sealer.Bidder(anna, 0), 0, new Money(1), new Money(1), Optional.empty());
         for (int batch = 0; batch < BATCHES_PER_LANE; batch++) {
-            validators.forEach((_, validator) -> validator.submit(
-                    auction, sealer.bids(Collections.nCopies(3, draft), random), new Sender(1, true), _ -> {}));
+            validators.keySet().forEach(this::bidAt);
             agenda.runFor(Duration.ofMillis(100));
         }
-        agenda.runFor(Duration.ofSeconds(20));
-        assertThat(hosts.keySet()).allMatch(this::isWhole);
+        agenda.runFor(Duration.ofSeconds(1));
+    }
+
+    static SmallShard open() {
+        return new SmallShard(Duration.ofHours(1));
+    }
+
+    static SmallShard settled() {
+        SmallShard shard = new SmallShard(Duration.ofSeconds(8));
+        shard.agenda.runFor(Duration.ofSeconds(20));
+        assertThat(shard.hosts.keySet()).allMatch(shard::isWhole);
+        return shard;
+    }
+
+    void bidAt(int validator) {
+        var draft = new Sealer.Draft(new Sealer.Bidder(anna, 0), 0, new Money(1), new Money(1), Optional.empty());
+        validator(validator)
+                .submit(
+                        auction,
+                        sealer.bids(Collections.nCopies(BIDS_PER_BATCH, draft), random),
+                        new Sender(1, true),
+                        _ -> {});
+    }
+
+    Validator validator(int number) {
+        return validators.get(number);
     }
 
     void replaceFirstDisk() {
-        hosts.get(1).crash();
-        start(1, _ -> {});
+        replaceDisk(1);
+    }
+
+    void replaceDisk(int validator) {
+        hosts.get(validator).crash();
+        start(validator, _ -> {});
+    }
+
+    int entriesOnDisk(int validator) {
+        List<StoredBatch> batches = new ArrayList<>();
+        new LaneStore(hosts.get(validator), auction).scanBatches(batches::add);
+        return batches.stream().mapToInt(batch -> batch.entries().count()).sum();
     }
 
     /** Says whether validator 1 finished its refill in that time. */
@@ -88,7 +130,7 @@ final class SettledShard {
         return Refill.ARCHIVED.get(hosts.get(1), auction).isPresent();
     }
 
-    private void order(Instruction instruction) {
+    void order(Instruction instruction) {
         Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction);
         validators.forEach((_, validator) -> validator.log().submit(order));
         agenda.runFor(Duration.ofSeconds(1));
@@ -109,6 +151,9 @@ final class SettledShard {
     private void send(Peer from, Peer to, Message message) {
         Consumer<Message> deliver = arrived ->
                 agenda.after(HOP, () -> validators.get(to.validator()).onMessage(from, arrived));
+        if (loss.hits(from.validator(), to.validator(), message)) {
+            return;
+        }
         if (to.validator() == 1 && from.validator() != 1) {
             toFirst.carry(from.validator(), message, deliver);
         } else {
