@@ -209,7 +209,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Inheritance",
-                            "memories.forEach((peer, memory) -> inherit(peer, memory.promises()));",
+                            "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
             bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 46, 204)
                     .on("fork.*amnesia")
