@@ -113,6 +113,28 @@
   <build>
     <plugins>
       <plugin>
+        <groupId>de.thetaphi</groupId>
+        <artifactId>forbiddenapis</artifactId>
+        <version>3.11</version>
+        <configuration>
+          <signatures>
+            @defaultMessage It also says no when it cannot tell. Use Presence
+            java.nio.file.Files#exists(**)
+            java.nio.file.Files#isDirectory(**)
+            java.nio.file.Files#isRegularFile(**)
+            java.io.File#exists()
+          </signatures>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>process-classes</phase>
+            <goals>
+              <goal>check</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.5.0</version>
       </plugin>

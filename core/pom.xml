@@ -22,7 +22,6 @@
       <plugin>
         <groupId>de.thetaphi</groupId>
         <artifactId>forbiddenapis</artifactId>
-        <version>3.11</version>
         <configuration>
           <signaturesFiles>
             <signaturesFile>forbidden-apis.txt</signaturesFile>
@@ -32,14 +31,6 @@
             <bundledSignature>jdk-system-out</bundledSignature>
           </bundledSignatures>
         </configuration>
-        <executions>
-          <execution>
-            <phase>process-classes</phase>
-            <goals>
-              <goal>check</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

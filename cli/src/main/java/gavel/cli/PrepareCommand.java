@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.client.Network;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import gavel.rehearsal.Practice;
 import gavel.rehearsal.cluster.EmbeddedCluster;
 import gavel.rehearsal.cluster.ScratchFolder;
@@ -88,7 +89,7 @@ final class PrepareCommand extends Action {
         command.addAll(arguments);
         Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> output = jvm.inputReader().lines().toList();
-        if (jvm.waitFor() != 0 || !Files.exists(cache)) {
+        if (jvm.waitFor() != 0 || !Presence.exists(cache)) {
             throw new Failure(
                     Exit.FAILED, "this Java made no cache, so commands start more slowly: " + output.getLast());
         }

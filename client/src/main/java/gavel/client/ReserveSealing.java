@@ -7,6 +7,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -37,7 +38,7 @@ final class ReserveSealing {
     static Optional<byte[]> keptSalt(Path folder, Digest auction) {
         Path file = folder.resolve(auction.toString());
         try {
-            return Files.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();
+            return Presence.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

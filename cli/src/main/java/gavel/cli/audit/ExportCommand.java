@@ -9,6 +9,7 @@ import gavel.client.audit.Exporter;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Pass;
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,8 +73,8 @@ final class ExportCommand extends ClusterAction {
     }
 
     private static void requireEmpty(Path folder) throws IOException {
-        if (Files.exists(folder)) {
-            try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.of(folder)) {
+        if (Presence.exists(folder)) {
+            try (Stream<Path> files = Presence.isFolder(folder) ? Files.list(folder) : Stream.of(folder)) {
                 if (files.findAny().isPresent()) {
                     throw new Failure(Exit.BAD_INPUT, folder + " exists and is not an empty folder");
                 }

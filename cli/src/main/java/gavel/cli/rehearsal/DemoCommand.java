@@ -4,6 +4,7 @@ import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.cli.Gavel;
 import gavel.node.web.Board;
+import gavel.protocol.file.Presence;
 import gavel.rehearsal.Demo;
 import gavel.rehearsal.Practice;
 import gavel.rehearsal.cluster.Addresses;
@@ -13,7 +14,6 @@ import gavel.rehearsal.cluster.ScratchFolder;
 import gavel.rehearsal.cluster.StandingCluster;
 import gavel.rehearsal.cluster.Supervisor;
 import gavel.rehearsal.load.Observer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ public final class DemoCommand extends Action {
             try (Supervisor supervisor = new Supervisor(folder, folder.processes(_ -> true), JvmSizing.SMALLEST)) {
                 say("Starting " + size.validators + " validator processes, which make one key together...");
                 supervisor.start();
-                supervisor.await("the ceremony", () -> Files.exists(folder.clusterFile()));
+                supervisor.await("the ceremony", () -> Presence.exists(folder.clusterFile()));
                 try (Observer observer = new Observer(folder.cluster())) {
                     supervisor.await("the validators", observer::allReady);
                     auction(folder, observer);

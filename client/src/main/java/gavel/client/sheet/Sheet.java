@@ -1,5 +1,6 @@
 package gavel.client.sheet;
 
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -41,7 +42,7 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
     public record Layout<T>(List<String> required, List<String> optional, Function<Row, T> read) {
         /** Throws an IllegalArgumentException, which is {@link Mistakes} if rows are at fault. */
         public Sheet<T> read(Path file) {
-            if (Files.isDirectory(file)) {
+            if (Presence.isFolder(file)) {
                 throw new IllegalArgumentException(file + " is a folder");
             }
             try (InputStream in = Files.newInputStream(file)) {

@@ -87,7 +87,7 @@ public final class Doctor {
     private void checkShare() throws IOException {
         keys.share(cluster);
         try (Stream<Path> files = Files.list(keys.path())) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+            for (Path file : files.filter(Presence::isFile).toList()) {
                 if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
                         .endsWith("------")) {
                     find("share", Level.FAIL, "others can use %s; run chmod 600 on it", file);

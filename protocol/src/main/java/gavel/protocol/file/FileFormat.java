@@ -70,7 +70,7 @@ public record FileFormat<T>(String name, int version, Class<T> type, boolean sec
 
     /** Throws if writing a {@code kind} there would destroy one of Gavel's files of another kind, such as a key. */
     public static void checkReplaceable(Path file, String kind) {
-        if (!Files.isRegularFile(file)) {
+        if (!Presence.isFile(file)) {
             return;
         }
         try (InputStream in = Files.newInputStream(file)) {
@@ -85,7 +85,7 @@ public record FileFormat<T>(String name, int version, Class<T> type, boolean sec
     }
 
     private byte[] content(Path file) {
-        if (Files.isDirectory(file)) {
+        if (Presence.isFolder(file)) {
             throw new IllegalArgumentException(file + " is a folder, not a " + PREFIX + name + " file");
         }
         try (InputStream in = Files.newInputStream(file)) {
