@@ -22,7 +22,7 @@ public sealed interface HoldingsMessage extends Message {
     @Tag(167)
     record AskLastTips(Digest auction) implements HoldingsMessage {}
 
-    /** @param tips the sender's highest certificate in each lane, unless it has archived the auction */
+    /** The sender's highest certificate in each lane, or none if it has archived the auction. */
     @Tag(168)
     record LastTips(Digest auction, Optional<CertificateBundle> tips) implements HoldingsMessage {
         @Override
