@@ -52,6 +52,7 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
      * @param inVain asked once the comparison has ended, and says whether to wait no longer
      */
     Outcome deliver(Load load, BooleanSupplier inVain, Progress progress) {
+        long sentNs = System.nanoTime();
         List<Sealed> sent = new ArrayList<>(load.due());
         List<CompletableFuture<Fate>> fates = new ArrayList<>(send(sent));
         try {
@@ -60,11 +61,12 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
                 outcome = untilWhole();
                 List<Sealed> released = store.locked(() -> store.sending(
                         load.held().stream().filter(bid -> !store.isHeld(bid)).toList()));
+                sentNs = released.isEmpty() ? sentNs : System.nanoTime();
                 sent.addAll(released);
                 fates.addAll(send(released));
             }
             if (!inVain.getAsBoolean()) {
-                await(fates, progress);
+                await(fates, sentNs, progress);
             }
             List<Fate> answers =
                     fates.stream().map(fate -> fate.getNow(new Fate.Unknown())).toList();
@@ -112,15 +114,15 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
     }
 
     /** It looks at intervals, because waking for each fate would take the thread that checks receipts as long again. */
-    private static void await(List<CompletableFuture<Fate>> fates, Progress progress) {
+    private static void await(List<CompletableFuture<Fate>> fates, long sentNs, Progress progress) {
         CountDownLatch left = new CountDownLatch(fates.size());
         fates.forEach(fate -> {
             var _ = fate.thenRun(left::countDown);
         });
         try {
             int done = 0;
-            for (long advancedNs = System.nanoTime();
-                    done < fates.size() && System.nanoTime() - advancedNs < Futures.PATIENCE.toNanos(); ) {
+            long advancedNs = sentNs;
+            do {
                 int now = left.await(PROGRESS_MS, TimeUnit.MILLISECONDS)
                         ? fates.size()
                         : fates.size() - (int) left.getCount();
@@ -129,7 +131,7 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
                     advancedNs = System.nanoTime();
                     progress.sent(done, fates.size());
                 }
-            }
+            } while (done < fates.size() && System.nanoTime() - advancedNs < Futures.PATIENCE.toNanos());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
