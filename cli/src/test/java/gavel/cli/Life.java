@@ -11,13 +11,15 @@ import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Json;
+import gavel.protocol.file.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,41 +61,8 @@ final class Life {
         WITHDRAW
     }
 
-    private enum Act {
-        ORDER,
-        REPEAT,
-        REPEAT_BID,
-        BACK_UP,
-        RESTORE,
-        RESEND,
-        LIST,
-        CHANGE_KEY,
-        MOVE_ON
-    }
-
-    private static final List<Act> USUAL = weighted(Map.of(
-            Act.ORDER,
-            12,
-            Act.REPEAT,
-            1,
-            Act.REPEAT_BID,
-            2,
-            Act.BACK_UP,
-            4,
-            Act.RESTORE,
-            6,
-            Act.RESEND,
-            1,
-            Act.LIST,
-            1,
-            Act.CHANGE_KEY,
-            1,
-            Act.MOVE_ON,
-            3));
-    private static final List<Act> AFTER_RESTORING =
-            weighted(Map.of(Act.ORDER, 6, Act.REPEAT_BID, 3, Act.RESEND, 2, Act.LIST, 1));
-    private static final List<Act> IN_DOUBT =
-            weighted(Map.of(Act.ORDER, 2, Act.REPEAT, 1, Act.BACK_UP, 2, Act.RESEND, 4, Act.LIST, 1));
+    /** @param confirmed the amounts that the folder had then had receipts for */
+    private record Backup(Path copy, Set<String> confirmed) {}
 
     /** @param euros what is to stand */
     private record Order(Verb verb, String lot, String euros, String line) {}
@@ -111,14 +80,19 @@ final class Life {
     private final Map<String, Set<String>> lastWords = new HashMap<>();
     /** The changes that this copy of the folder has stored and not seen confirmed. */
     private final Map<String, String> inDoubt = new HashMap<>();
-    /** Amounts that were seen to be withdrawn or replaced, as long as no copy can have forgotten it. */
+    /** Amounts that were seen to be withdrawn or replaced, and that this copy of the folder knows. */
     private final Set<String> takenBack = new HashSet<>();
+
+    private final Set<String> confirmed = new HashSet<>();
+    private final List<SigningKey> newKeys = new ArrayList<>();
 
     /** The validators' entries in each auction, since the last command. */
     private final Map<String, List<List<OpenBook.Entry>>> seen = new HashMap<>();
 
     private Path folder;
-    private Path backup;
+    private Backup backup;
+    private Backup beforeLastPostponement;
+    private int keyNumber;
     private int cents = 1_000;
 
     Life(Market market, Client client, String account, long seed) throws IOException {
@@ -128,7 +102,8 @@ final class Life {
         this.random = new Random(new Random(seed).nextLong());
         this.book = new OpenBook(account);
         this.folder = Market.folder.resolve(account);
-        this.backup = Market.copy(folder);
+        this.backup = new Backup(Market.copy(folder), Set.of());
+        this.beforeLastPostponement = backup;
         LOTS.forEach(lot -> believe(lot, NOTHING));
         story.add(account + ", with the seed " + seed);
     }
@@ -137,46 +112,70 @@ final class Life {
         return account;
     }
 
-    /** A trader tends to stay with one lot, and what it does next depends on what has just happened. */
-    void live(int steps) throws IOException {
+    /** Each episode is on one lot, with a backup in it that the trader most likely has to go back to. */
+    void live(int episodes) throws IOException {
         findAuctions();
-        String lot = pick(LOTS);
-        Act act = Act.ORDER;
-        for (int step = 0; step < steps; step++) {
-            String on = lot;
-            List<Order> earlier =
-                    given.stream().filter(order -> order.lot().equals(on)).toList();
-            boolean restored = act == Act.RESTORE;
-            act = pick(restored ? AFTER_RESTORING : inDoubt.containsKey(lot) ? IN_DOUBT : USUAL);
-            switch (act) {
-                case ORDER -> give(newOrder(lot), fault(restored));
-                case REPEAT -> give(earlier.isEmpty() ? newOrder(lot) : earlier.getLast(), fault(false));
-                case REPEAT_BID ->
-                    give(
-                            earlier.reversed().stream()
-                                    .filter(order -> order.verb() == Verb.PLACE)
-                                    .findFirst()
-                                    .orElse(newOrder(lot)),
-                            fault(false));
-                case BACK_UP -> {
-                    story.add("backs up");
-                    backup = Market.copy(folder);
-                }
-                case RESTORE -> restore();
-                case RESEND -> resend(auctionName(lot));
-                case LIST -> list(lot);
-                case CHANGE_KEY -> changeKey();
-                case MOVE_ON -> lot = pick(LOTS);
+        for (int episode = 0; episode < episodes; episode++) {
+            String lot = pick(LOTS);
+            if (standing(lot).isEmpty() && random.nextInt(4) > 0) {
+                give(newOrder(lot), Fault.NONE);
             }
-            checkBook();
+            if (random.nextInt(3) == 0) {
+                give(newOrder(lot), pick(List.of(Fault.values())));
+            }
+            backUp();
+            if (random.nextInt(8) == 0) {
+                changeKey();
+            }
+            for (int orders = 1 + random.nextInt(2); orders > 0; orders--) {
+                give(newOrder(lot), random.nextInt(5) == 0 ? pick(List.of(Fault.values())) : Fault.NONE);
+            }
+            if (random.nextInt(5) > 0) {
+                restore(backup);
+            }
+            act(lot, pick(List.of(Fault.values())));
+            if (inDoubt.containsKey(lot) && random.nextBoolean()) {
+                resend(auctionName(lot));
+            } else {
+                act(lot, Fault.NONE);
+            }
+            recoverKeys();
+        }
+    }
+
+    private void act(String lot, Fault fault) throws IOException {
+        List<Order> earlier =
+                given.stream().filter(order -> order.lot().equals(lot)).toList();
+        switch (random.nextInt(10)) {
+            case 0 -> list(lot);
+            case 1, 2 -> resend(auctionName(lot));
+            case 3 -> give(earlier.getLast(), fault);
+            case 4, 5 -> repeatBid(lot, fault);
+            default -> give(newOrder(lot), fault);
+        }
+    }
+
+    /** One that this copy of the folder knows, as when the day's file is sent again. */
+    private void repeatBid(String lot, Fault fault) throws IOException {
+        List<Order> known = given.stream()
+                .filter(order -> order.lot().equals(lot) && order.verb() == Verb.PLACE)
+                .filter(order -> confirmed.contains(order.euros()))
+                .toList();
+        if (!known.isEmpty()) {
+            give(known.getLast(), fault);
         }
     }
 
     void afterPostponement() throws IOException {
         findAuctions();
-        if (random.nextBoolean()) {
-            restore();
+        switch (random.nextInt(4)) {
+            case 0 -> restore(backup);
+            case 1 -> restore(beforeLastPostponement);
+            default -> {}
         }
+        recoverKeys();
+        backUp();
+        beforeLastPostponement = backup;
         Ran ran = run("bid again --auction " + DAY);
         boolean carried = ran.exit() == 0 || ran.err().contains("Not placed again");
         for (String lot : DAY_LOTS) {
@@ -192,6 +191,9 @@ final class Life {
         // A slot names nothing in the new listing.
         given.removeIf(order -> order.verb() != Verb.PLACE);
         checkBook();
+        for (String lot : DAY_LOTS) {
+            repeatBid(lot, Fault.NONE);
+        }
     }
 
     /** @param bids for each of the account's bids on the lot, the amounts of which one counts */
@@ -210,13 +212,13 @@ final class Life {
         String auction = " --auction " + auctionName(lot);
         List<OpenBook.Entry> standing = standing(lot);
         if (random.nextInt(6) < (standing.isEmpty() ? 5 : 1)) {
-            String force = random.nextInt(3) == 0 ? "" : " --force";
+            String force = random.nextInt(5) == 0 ? "" : " --force";
             return new Order(Verb.PLACE, lot, euros, "bid place " + lot + " " + euros + force + auction);
         }
         String which = standing.isEmpty() || random.nextBoolean()
                 ? lot
                 : standing.getFirst().slot().toString();
-        if (random.nextInt(3) > 0) {
+        if (random.nextInt(5) > 1) {
             return new Order(Verb.REPLACE, lot, euros, "bid replace " + which + " " + euros + auction);
         }
         if (random.nextBoolean()) {
@@ -225,10 +227,6 @@ final class Life {
                             account + "-" + cents, "lot,slot\n%s,%s\n".formatted(lot, which.equals(lot) ? "" : which));
         }
         return new Order(Verb.WITHDRAW, lot, NOTHING, "bid withdraw " + which + auction);
-    }
-
-    private Fault fault(boolean likely) {
-        return likely || random.nextInt(3) == 0 ? pick(List.of(Fault.values())) : Fault.NONE;
     }
 
     private void give(Order order, Fault fault) throws IOException {
@@ -258,6 +256,8 @@ final class Life {
                 takenBack.addAll(mayStand.get(lot));
             }
             takenBack.remove(order.euros());
+            takenBack.retainAll(confirmed);
+            confirmed.add(order.euros());
             believe(lot, order.euros());
         } else if (ran.exit() == Exit.BAD_INPUT.code()) {
             if (order.line().contains(" " + lot + " ") && ran.err().matches("(?s).*(no bid has|bid is withdrawn).*")) {
@@ -269,6 +269,7 @@ final class Life {
                 inDoubt.put(lot, order.euros());
             }
         }
+        checkBook();
     }
 
     private void resend(String auction) {
@@ -291,6 +292,7 @@ final class Life {
                 }
             });
         }
+        checkBook();
     }
 
     private void list(String lot) {
@@ -309,22 +311,28 @@ final class Life {
         }
     }
 
-    private void restore() throws IOException {
-        story.add("restores the backup");
-        Path lost = folder;
-        folder = Market.copy(backup);
+    private void backUp() throws IOException {
+        story.add("backs up");
+        backup = new Backup(Market.copy(folder), Set.copyOf(confirmed));
+    }
+
+    private void restore(Backup from) throws IOException {
+        story.add(from.equals(backup) ? "restores the last backup" : "restores an older backup");
+        backup = from;
+        folder = Market.copy(from.copy());
         inDoubt.clear();
-        takenBack.clear();
-        if (random.nextBoolean()) {
-            try (Stream<Path> files = Files.list(lost)) {
-                for (Path key : files.filter(
-                                file -> file.getFileName().toString().startsWith("key-"))
-                        .filter(file -> Files.notExists(folder.resolve(file.getFileName())))
-                        .toList()) {
-                    Files.copy(key, folder.resolve(key.getFileName()));
-                }
-            }
-        }
+        confirmed.retainAll(from.confirmed());
+        takenBack.retainAll(confirmed);
+    }
+
+    /** From a safe, so that no life ends with the loss of a key. */
+    private void recoverKeys() {
+        List<VerifyingKey> own = AccountFolder.open(folder).keys().stream()
+                .map(SigningKey::verifyingKey)
+                .toList();
+        newKeys.stream()
+                .filter(key -> !own.contains(key.verifyingKey()))
+                .forEach(key -> KeyFile.write(folder.resolve("key-" + 100 * ++keyNumber + ".json"), key));
     }
 
     /** The exchange does not always follow. */
@@ -332,6 +340,7 @@ final class Life {
         String key = Json.decode(JsonNode.class, run("account new-key --json").out())
                 .path("key")
                 .asText();
+        newKeys.add(AccountFolder.open(folder).keys().getFirst());
         if (random.nextBoolean()) {
             story.add("the exchange changes the key");
             market.ok("exchange change-key %s %s", account, key);
@@ -347,7 +356,9 @@ final class Life {
     private void doubt(Order order) {
         mayStand.get(order.lot()).add(order.euros());
         lastWords.get(order.lot()).add(order.euros());
-        takenBack.remove(order.euros());
+        if (order.verb() != Verb.PLACE) {
+            takenBack.remove(order.euros());
+        }
         inDoubt.remove(order.lot());
     }
 
@@ -406,12 +417,6 @@ final class Life {
 
     private String story() {
         return String.join("\n", story);
-    }
-
-    private static List<Act> weighted(Map<Act, Integer> weights) {
-        return Stream.of(Act.values())
-                .flatMap(act -> Collections.nCopies(weights.getOrDefault(act, 0), act).stream())
-                .toList();
     }
 
     private <T> T pick(List<T> options) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class TradersLifeTest extends Market {
     private static final long SEED = Long.getLong("gavel.lives.seed", 1);
     private static final int LIVES = 6;
-    private static final int STEPS = 18;
+    private static final int EPISODES = 3;
     private static final Duration BIDDING = Duration.ofHours(1);
 
     private final List<Life> lives = new ArrayList<>();
@@ -66,7 +66,7 @@ class TradersLifeTest extends Market {
 
     private void live() throws Exception {
         together(life -> () -> {
-            life.live(STEPS);
+            life.live(EPISODES);
             return life;
         });
     }
