@@ -32,5 +32,5 @@ failed `ClosingTest`, so a page after the seal has just the certificates that a 
 
 **Cost.** A report or cut with more than about 12 points in a lane that a peer lacks takes it another 100 ms for each 12.
 
-**Tests.** `HoardedCertificatesTest`, `NetworkTest.aMessageThatIsTooLongIsLeftOutAndTheNextArrives`, and in the simulator the lie `hoard`, the invariant
+**Tests.** `HoardedCertificatesTest`, two cases in `AgreementTest`, `NetworkTest.aMessageThatIsTooLongIsLeftOutAndTheNextArrives`, and in the simulator the lie `hoard`, the invariant
 `messages-stay-small` and three planted bugs.

@@ -20,10 +20,15 @@ A change that frees a deposit passes the account's limit.
 | any change of a standing bid may take whatever is free | One withdrawal sent to 21 validators at once takes 21 places, and a hundred greedy accounts would triple their quarter |
 | every bid pays for its changes ahead | The standard day takes 2.2 of the 2.4 million entries that 14 validators have. So only small deposits pay ahead |
 | every small deposit pays ahead, from the first | In a small shard, 67 of 74,565 ordinary bids found no room. The first quarter of an own part now pays nothing |
+| a small deposit pays ahead for a replacement too | 40 accounts got 18,000 lone bids into a small shard that had taken 40,832, and 75,000 from one account no longer fitted 14 validators. Replacements now use the shared room |
 | new bids stop when a 32nd is free | It cost the smaller traders bids in `RoomTest`, with six lanes full and a rich hundred |
 
-**Cost.** A bid with a deposit too small for a large trader takes three times its room. Such traders share 100,000 bids beyond their own
-parts, where it was 300,000. A hundred accounts with real deposits can take an eighth more of a shard, with changes.
+**Cost.** A bid with a deposit too small for a large trader takes twice its room. Such traders share 150,000 bids beyond their own
+parts, where it was 300,000. With changes, a hundred accounts can take a sixteenth more of a shard, or an eighth with real deposits.
+
+**The desk's stall.** The benchmark's cluster has room for 261,000 entries, and the desk's 10,000 withdrawals are the last big step of 118,000. Its steps were
+counted through the old rules, with no cluster. With 8 entries in a batch and a copy of every fifth, only the desk's withdrawals were refused, 4,105 of them, with 29% of the
+shard free. With larger batches or fewer copies all fitted. That agrees with one stall in three runs on a machine whose load varies, though the stalled run itself left no record.
 
 **What has no fix in this memory.** A withdrawal is an entry. A shard that is more than half full cannot take one for every bid,
 and the standard day with seven validators down is such a shard. `RoomTest.everyBidOfAStandardDayCanBeWithdrawnWithSevenValidatorsDown` shows it.

@@ -5,19 +5,16 @@ import java.util.List;
 
 /**
  * The room in one validator's lanes for the replacements and withdrawals of accounts that have no {@link Room} left.
- * Each bid that holds a deposit brings room here for one of each. Replacements stop at half of what an account may
- * have, so they never use up the room for its withdrawals. A change takes the first of these that it may:
+ * A change takes the first of these that it may:
  *
  * <ol>
- *   <li>What the account's bids with small deposits have paid for, and a small part of its own. No other account can
- *       use these.
- *   <li>The room that bids with real deposits share. They pay nothing ahead, or a standard day would not fit.
+ *   <li>A small part of its account's own. For a withdrawal, also what the account's bids with small deposits have paid
+ *       ahead. No other account can use these.
+ *   <li>Half of the shared room, as far as the account's bids in these lanes warrant.
+ *   <li>The other half, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
  * </ol>
  */
 final class ChangeRoom {
-    /** A replacement and a withdrawal. */
-    private static final int CHANGES_PER_BID = 2;
-
     /** Enough to change a few bids that other validators took. */
     private static final int OWN_PARTS = 4_000;
 
@@ -32,11 +29,13 @@ final class ChangeRoom {
     /** Those of all auctions, this one included. */
     private final List<ChangeRoom> all;
 
-    /** By account, as are the next two. */
+    /** By account, as are the next four. */
     private int[] paidFor = new int[0];
 
     private int[] promised = new int[0];
-    private int[] taken = new int[0];
+    private int[] ownReplacements = new int[0];
+    private int[] ownWithdrawals = new int[0];
+    private int[] sharedTaken = new int[0];
     private int sharedUsed;
 
     ChangeRoom(int capacity, Rooms rooms) {
@@ -58,7 +57,7 @@ final class ChangeRoom {
         int earlier = all.stream()
                 .mapToInt(room -> account < room.paidFor.length ? room.paidFor[account] : 0)
                 .sum();
-        return earlier < free / PARTS_UNPAID ? weight : (1 + CHANGES_PER_BID) * weight;
+        return earlier < free / PARTS_UNPAID ? weight : 2 * weight;
     }
 
     /** Notes a bid that has been taken at its {@link #price}. */
@@ -79,16 +78,18 @@ final class ChangeRoom {
      */
     boolean take(int account, boolean isWithdrawal, int weight, int free) {
         fit(account);
-        int times = isWithdrawal ? CHANGES_PER_BID : 1;
-        int beyondItsOwn = taken[account] - times * (paidFor[account] + Math.ceilDiv(free, OWN_PARTS));
-        if (beyondItsOwn >= 0) {
-            int used = all.stream().mapToInt(room -> room.sharedUsed).sum();
-            if (beyondItsOwn >= times * promised[account] || used >= shared / CHANGES_PER_BID * times) {
-                return false;
-            }
-            sharedUsed += weight;
+        int[] own = isWithdrawal ? ownWithdrawals : ownReplacements;
+        if (own[account] < Math.ceilDiv(free, OWN_PARTS) + (isWithdrawal ? paidFor[account] : 0)) {
+            own[account] += weight;
+            return true;
         }
-        taken[account] += weight;
+        int used = all.stream().mapToInt(room -> room.sharedUsed).sum();
+        boolean inFirstHalf = used < shared / 2 && sharedTaken[account] < paidFor[account] + promised[account];
+        if (!inFirstHalf && !(isWithdrawal && used < shared && sharedTaken[account] < 2 * promised[account])) {
+            return false;
+        }
+        sharedTaken[account] += weight;
+        sharedUsed += weight;
         return true;
     }
 
@@ -97,10 +98,12 @@ final class ChangeRoom {
     }
 
     private void fit(int account) {
-        if (account >= taken.length) {
-            taken = Arrays.copyOf(taken, 2 * account + 1);
-            paidFor = Arrays.copyOf(paidFor, taken.length);
-            promised = Arrays.copyOf(promised, taken.length);
+        if (account >= paidFor.length) {
+            paidFor = Arrays.copyOf(paidFor, 2 * account + 1);
+            promised = Arrays.copyOf(promised, paidFor.length);
+            ownReplacements = Arrays.copyOf(ownReplacements, paidFor.length);
+            ownWithdrawals = Arrays.copyOf(ownWithdrawals, paidFor.length);
+            sharedTaken = Arrays.copyOf(sharedTaken, paidFor.length);
         }
     }
 }

@@ -249,6 +249,16 @@ class RoomTest {
     }
 
     @Test
+    void withSevenDownTheBusiestTraderCanPlaceLowerAndWithdrawItsBidsThoughItsDepositsAreSmall() {
+        begin(14, STANDARD_BIDS, 0);
+        for (int bid = 0; bid < STANDARD_BIDS / 20; bid++) {
+            assertThat(place(0, 1, BIDS_IN_A_BATCH)).isTrue();
+        }
+        assertThat(changeAllItMay(0, false)).isGreaterThan(entries[0]);
+        assertThat(changeAllItMay(0, true)).isGreaterThan(entries[0]);
+    }
+
+    @Test
     void aShardThatIsFullOfBidsStillTakesWithdrawals() {
         begin(14, STANDARD_BIDS, 0);
         assertThat(refusedOf(2 * STANDARD_BIDS, BIDS_IN_A_BATCH)).isPositive();

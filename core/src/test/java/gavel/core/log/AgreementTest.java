@@ -1,6 +1,7 @@
 package gavel.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import gavel.core.LogNet;
 import gavel.core.Peer;
@@ -8,6 +9,7 @@ import gavel.core.TestCluster;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Propose;
 import gavel.core.message.LogMessage.Voted;
+import gavel.protocol.Roster;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Stage;
@@ -20,6 +22,7 @@ import gavel.protocol.log.LogState;
 import gavel.protocol.log.Phase;
 import gavel.protocol.log.ViewProof;
 import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -218,6 +221,30 @@ class AgreementTest {
         net.kill(21, 0);
         net.start(21);
         assertThat(net.log(21).memory().lockedBody()).isEqualTo(proposal.body());
+    }
+
+    /** Or every liar could leave a body of 24 MiB here, for a view that it will lead one day. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aProposalsBodyIsKeptForTheNextViewAndFetchedForALaterOne(int viewsAhead) {
+        long view = net.log(21).state().view().view() + viewsAhead;
+        Peer leader = new Peer(Views.leader(KEYS.cluster(), view), 0);
+        net.lose = _ -> true;
+        net.log(21).onMessage(leader, proposal(view, order()));
+        List<ViewProof.Wish> wishes = IntStream.rangeClosed(1, 14)
+                .mapToObj(wisher -> new ViewProof.Wish(view, KEYS.vote(wisher, ViewProof.Wish.statement(view), 1)))
+                .toList();
+        net.log(21).onMessage(leader, new LogMessage.NewView(new ViewProof(wishes)));
+        net.runMs(1_000);
+
+        assertThat(net.traffic.stream().anyMatch(packet -> packet.message() instanceof LogMessage.FetchBody))
+                .isEqualTo(viewsAhead > 1);
+    }
+
+    @Test
+    void noCertificateCanBePaddedToSwellAStatus() {
+        List<Vote> padded = Collections.nCopies(Roster.MAX_VALIDATORS + 1, KEYS.vote(1, Digest.ZERO, 1));
+        assertThatIllegalArgumentException().isThrownBy(() -> Certificate.of(padded));
     }
 
     @Test
