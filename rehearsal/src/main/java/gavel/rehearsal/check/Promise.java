@@ -20,6 +20,6 @@ public enum Promise {
     MONEY,
     /** Nothing opens before the close, without a quorum, or ahead of the rest. */
     SEALED,
-    /** With a quorum, bids get receipts and results come within 30 s. */
+    /** With a quorum, bids get receipts, none is passed over for later ones, and results come within 30 s. */
     PROGRESS
 }

@@ -69,6 +69,7 @@ public final class SliceCheck {
                     .values()
                     .forEach(this::checkStatuses);
             checkBalances();
+            PassedOver.check(slice, record.history(), revealed, timeline, breaches);
             waits = Waits.of(
                     slice,
                     record.history(),

@@ -33,8 +33,9 @@ public final class Timeline {
      *
      * @param honestQuorum honest validators, at least a quorum, that reach each other and know the close has passed
      * @param couldOpen whether any quorum, liars included, reaches each other after the close
+     * @param takesBids whether a quorum of honest validators reach each other, and have yet to see the close
      */
-    private record State(Set<Integer> running, Set<Integer> honestQuorum, boolean couldOpen) {}
+    private record State(Set<Integer> running, Set<Integer> honestQuorum, boolean couldOpen, boolean takesBids) {}
 
     public Timeline(Day day, List<Fault> faults) {
         this.day = day;
@@ -79,6 +80,13 @@ public final class Timeline {
                     .count();
             return day.validators() - touched >= day.threshold();
         });
+    }
+
+    /** Whether an honest quorum was there to take bids all through a span before the close. */
+    boolean tookBids(long fromMs, long toMs) {
+        return toMs <= 0
+                && states.subMap(states.floorKey(fromMs), toMs).values().stream()
+                        .allMatch(State::takesBids);
     }
 
     /** How far a stamp, or the end of bidding, can be from true time. A few wrong clocks cannot move either. */
@@ -156,7 +164,11 @@ public final class Timeline {
         State first = stateAt(atMs, 0);
         boolean everywhere =
                 shards().noneMatch(shard -> stateAt(atMs, shard).honestQuorum().isEmpty());
-        return everywhere ? first : new State(first.running(), Set.of(), first.couldOpen());
+        return new State(
+                first.running(),
+                everywhere ? first.honestQuorum() : Set.of(),
+                first.couldOpen(),
+                shards().allMatch(shard -> stateAt(atMs, shard).takesBids()));
     }
 
     private State stateAt(long atMs, int shard) {
@@ -170,14 +182,20 @@ public final class Timeline {
                 .collect(Collectors.toCollection(TreeSet::new));
         Set<Integer> honestQuorum = Set.of();
         boolean couldOpen = false;
+        boolean takesBids = false;
         for (int member : running) {
             Set<Integer> side = new HashSet<>(running);
             side.removeAll(conditions.cutOffFrom(member));
+            takesBids |= side.stream()
+                            .filter(validator ->
+                                    conditions.lies(validator).isEmpty() && atMs + conditions.skewMs(validator) < 0)
+                            .count()
+                    >= day.threshold();
             side.removeIf(validator -> conditions.lies(validator).isEmpty() && atMs + conditions.skewMs(validator) < 0);
             couldOpen |= side.size() >= day.threshold();
             side.removeIf(validator -> !conditions.lies(validator).isEmpty());
             honestQuorum = side.size() >= day.threshold() ? side : honestQuorum;
         }
-        return new State(running, honestQuorum, couldOpen);
+        return new State(running, honestQuorum, couldOpen, takesBids);
     }
 }

@@ -116,6 +116,24 @@ class CheckerTest {
     }
 
     @Test
+    void aBidThatIsPassedOverForALaterOne() throws IOException {
+        missRowTwo();
+        expect(Promise.PROGRESS);
+    }
+
+    @Test
+    void aBidIsNotPassedOverIfTheQuorumGoesJustAfterTheLaterOne() throws IOException {
+        missRowTwo();
+        add("faults.csv", "-5100,pause,3,\n-4900,resume,3,\n-4000,pause,3,\n-100,resume,3,");
+        expect();
+    }
+
+    private void missRowTwo() {
+        change("history.csv", "-6900000,acknowledged,,-6990000,b", "900000,refused,closed,,");
+        change("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost\n", "");
+    }
+
+    @Test
     void aLostBid() throws IOException {
         change("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost\n", "");
         expect(Promise.SAVED);
