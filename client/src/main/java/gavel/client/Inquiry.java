@@ -40,6 +40,9 @@ final class Inquiry<T> {
      */
     private static final int POLLS_PER_MOVE = 6;
 
+    /** From then on each poll in vain adds another, so that an honest validator has one well within 30 s of the close. */
+    private static final Duration RESULT_IS_LATE = Duration.ofSeconds(12);
+
     /** What a refusal claims. */
     private record Refusal(int status, String detail, boolean unsure) {
         ClusterException explain() {
@@ -60,6 +63,8 @@ final class Inquiry<T> {
     private Predicate<List<T>> suffice = _ -> true;
     private boolean makingDo;
     private boolean polling;
+    private long lateFromNs = Long.MAX_VALUE;
+    private int atOnce = 1;
     private Round round = new Round(0);
     private Timer timer = Timer.NONE;
     private String trouble = "none answered in time";
@@ -114,6 +119,12 @@ final class Inquiry<T> {
         return this;
     }
 
+    /** The same for what comes with the result of an auction that closes then. */
+    Inquiry<T> awaitingResult(long closeNs) {
+        lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
+        return patiently();
+    }
+
     /** Asks further validators until the answers that agree also pass {@code suffice}, as any 2(2q - n) - 1 must. */
     Inquiry<T> until(Predicate<List<T>> suffice) {
         this.suffice = suffice;
@@ -154,8 +165,9 @@ final class Inquiry<T> {
         int agreeing = alike.size();
         int refusing = round.refusals.values().stream().max(Integer::compare).orElse(0);
         int needed = agreeing < overlap ? overlap : 2 * overlap - 1;
-        int wanted =
-                isProof.isPresent() && round.heard <= 1 && agreeing == 0 ? 1 : needed - Math.max(agreeing, refusing);
+        int wanted = isProof.isPresent() && round.heard <= 1 && agreeing == 0
+                ? atOnce
+                : Math.max(atOnce, needed - Math.max(agreeing, refusing));
         while (round.flying - round.overdue < wanted && !round.unasked.isEmpty()) {
             ask(round, round.unasked.removeFirst());
         }
@@ -178,8 +190,16 @@ final class Inquiry<T> {
         } else {
             timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
                 round.overdue = round.flying;
+                widenIfLate();
                 advance();
             });
+        }
+    }
+
+    private void widenIfLate() {
+        if (Times.nowNs() >= lateFromNs) {
+            atOnce = Math.min(
+                    atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
         }
     }
 
@@ -206,6 +226,7 @@ final class Inquiry<T> {
     private Runnable weigh(Round asked, int validator, Reply reply) {
         if (polling && reply.isNotYet()) {
             return () -> {
+                widenIfLate();
                 if (++asked.notYet % POLLS_PER_MOVE != 0) {
                     asked.unasked.add(Math.min(links.standing() - 1, asked.unasked.size()), validator);
                 }

@@ -197,7 +197,7 @@ public final class Reader {
     public CompletableFuture<CertifiedResult> result(Digest auction) {
         CompletableFuture<CertifiedResult> result = inquire(
                         0, Call.get(Urls.result(auction) + WAIT), reply -> result(auction, reply))
-                .patiently()
+                .awaitingResult(closeNs(auction))
                 .proven();
         ResultPractice.whileAwaiting(result, cluster);
         return result;
@@ -217,7 +217,7 @@ public final class Reader {
                     ProvedLot proved = reply.as(ProvedLot.class);
                     return verified(proved, proved.lot() == lot && proved.verify(cluster, auction));
                 })
-                .patiently()
+                .awaitingResult(closeNs(auction))
                 .proven();
     }
 
@@ -235,11 +235,20 @@ public final class Reader {
                                     return verified(proved, asked && proved.verify(cluster, auction))
                                             .each();
                                 })
-                        .patiently()
+                        .awaitingResult(closeNs(auction))
                         .proven())
                 .toList();
         return Futures.map(
                 Futures.all(runs), all -> all.stream().flatMap(List::stream).toList());
+    }
+
+    /** An auction that this reader has not seen open is taken to have just closed. */
+    private long closeNs(Digest auction) {
+        return matched.stream()
+                .filter(info -> info.id().equals(auction))
+                .mapToLong(AuctionInfo::closeNs)
+                .findAny()
+                .orElseGet(Times::nowNs);
     }
 
     /** One lot's whole revealed set, in rank order. */

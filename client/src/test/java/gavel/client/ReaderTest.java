@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -185,6 +187,29 @@ class ReaderTest extends OnScriptedCluster {
                 .withMessageContaining("cancelled");
         assertThat(servers.heard.stream().limit(6).map(ScriptedCluster.Asked::turn))
                 .containsExactly(0, 1, 0, 1, 0, 1);
+    }
+
+    @Test
+    void aReaderWhoseResultIsLateWaitsOnMoreValidatorsThanMayFail() throws InterruptedException {
+        serveOpenAuction(LISTING.closeNs());
+        Digest auction = reader.auction("day").join().id();
+        Set<Integer> holding = ConcurrentHashMap.newKeySet();
+        CountDownLatch enough = new CountDownLatch(1);
+        servers.script = asked -> {
+            holding.add(asked.validator());
+            if (holding.size() > ScriptedCluster.SIZE - ScriptedCluster.QUORUM) {
+                enough.countDown();
+            }
+            Runnable notYet = () -> {
+                holding.remove(asked.validator());
+                asked.send(204, new byte[0]);
+            };
+            var _ = asked.channel().eventLoop().schedule(notYet, 100, TimeUnit.MILLISECONDS);
+        };
+
+        var result = reader.result(auction);
+        assertThat(enough.await(SOON.toSeconds(), TimeUnit.SECONDS)).isTrue();
+        result.cancel(false);
     }
 
     @Test

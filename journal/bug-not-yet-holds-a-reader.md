@@ -1,0 +1,11 @@
+# Validators that said "not yet" could keep a result from a reader past the 30 s
+
+**Found by** reading the client, when readers at the close were measured.
+
+**Cause.** A reader kept one poll open, and tried a new validator only at every sixth, to spare the opening a crowd's handshakes. Two liars cost it 24 s, and each further one as much again.
+
+**Fix.** From 12 s after the close, each poll that brings nothing adds another, up to n - q + 1. Polls last 4 s, so eight are open by 28 s.
+
+**Cost.** A reader that waits for a late result holds eight connections. So does one that waits through bidding and has never read the auction.
+
+**Test.** `ReaderTest.aReaderWhoseResultIsLateWaitsOnMoreValidatorsThanMayFail`.
