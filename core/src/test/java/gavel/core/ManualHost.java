@@ -19,6 +19,7 @@ public final class ManualHost extends VirtualHost {
     public boolean onlyUrgentWork;
 
     private final List<Runnable> unsynced = new ArrayList<>();
+    private long stoodStillNs;
 
     public ManualHost() {
         super(new Agenda(), new Random(1), emptyDisk());
@@ -41,6 +42,16 @@ public final class ManualHost extends VirtualHost {
             }
             return false;
         });
+    }
+
+    /** The monotonic clock moves on, and no event runs meanwhile. */
+    public void standStillMs(long ms) {
+        stoodStillNs += Duration.ofMillis(ms).toNanos();
+    }
+
+    @Override
+    public long monotonicNs() {
+        return super.monotonicNs() + stoodStillNs;
     }
 
     /** Removes and returns the messages of one type that were sent. */

@@ -1,5 +1,6 @@
 package gavel.client.policy;
 
+import static gavel.client.policy.Deadline.LONG_NS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import gavel.client.policy.Route.Grade;
@@ -21,7 +22,7 @@ import java.util.function.Predicate;
  *       wait is the whole cluster's, and while they come all four wait for the later time. That word may be a lie, so they
  *       go even then, but only a validator that is quick takes one.
  *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} the client's bids ask one
- *       validator at a time, ever more seldom, until one has a quick receipt.
+ *       validator at a time, ever more seldom, until one has a quick receipt. Meanwhile they are in its {@link Backlog}.
  * </ul>
  */
 public final class Delivery {
@@ -31,20 +32,11 @@ public final class Delivery {
     /** With the first request that makes five, which are all to liars three times in 10,000. */
     private static final int COPIES = 4;
 
-    /** A receipt can follow the close, and this machine's clock may be a little fast. */
-    private static final long GRACE_NS = MILLISECONDS.toNanos(3_000);
-
-    /** A validator that has taken the entries holds them until the cut says whether they count, for 8 s at most. */
-    private static final long FOR_THE_CUT_NS = MILLISECONDS.toNanos(9_000);
-
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
     private static final long LISTING_LAG_NS = MILLISECONDS.toNanos(2_000);
 
     /** A timer that fires this late shows that the thread is behind, so the answer may be waiting in its socket. */
     private static final long BEHIND_NS = MILLISECONDS.toNanos(10);
-
-    /** Far longer than a calm cluster takes. No wait grows past it, so bids are back soon after an outage. */
-    private static final long LONG_NS = MILLISECONDS.toNanos(1_000);
 
     /** In an outage, one try in this many may be to a new validator. A handshake costs as much as five requests. */
     private static final int TRIES_PER_DIAL = 4;
@@ -54,7 +46,8 @@ public final class Delivery {
     private final Errands errands;
     private final Parcels parcels;
     private final long startNs;
-    private final long closesAtNs;
+    private final Deadline deadline;
+    private final long turn;
     private final boolean burst;
     private final List<Attempt> flying = new ArrayList<>(1);
 
@@ -63,8 +56,6 @@ public final class Delivery {
 
     private ValidatorSet busy = ValidatorSet.NONE;
     private ValidatorSet refusers = ValidatorSet.NONE;
-    private Timer timer = Timer.NONE;
-    private long graceNs = GRACE_NS;
     private int waves;
     private int turnedAway;
     private long askedNs;
@@ -78,15 +69,17 @@ public final class Delivery {
     /** Whether a copy waits for a validator to show itself alive. */
     private boolean seeking;
 
-    /** One request to one validator. */
+    /** Whether another bid's receipt has cut a wait short since one last ran out. Its trouble may be its own. */
+    private boolean woken;
+
+    /** This delivery's part in one request to one validator. */
     private final class Attempt implements Errands.Listener {
         final Route route;
         final List<Parcel> asked = parcels.open();
         final int wave = waves;
         final long sentNs = transport.monotonicNs();
 
-        /** Whether its waits are the cluster's own, with no handshake or burst in them. */
-        final boolean typical;
+        final boolean wasOpen;
 
         /** Whether the validator is to take the entries only if it is quick. */
         final boolean choosy;
@@ -98,7 +91,7 @@ public final class Delivery {
         Attempt(Route route, boolean choosy) {
             this.choosy = choosy;
             this.route = route;
-            this.typical = route.isOpen() && !burst;
+            this.wasOpen = route.isOpen();
         }
 
         @Override
@@ -111,7 +104,7 @@ public final class Delivery {
                 routes.noticed(
                         route,
                         nowNs - sentNs,
-                        typical && first && !parcels.open().isEmpty());
+                        isTypical() && first && !parcels.open().isEmpty());
             } else {
                 // The second buys only the time until the third, since its sender may be about to die.
                 long allowedNs = notices == 2
@@ -125,15 +118,14 @@ public final class Delivery {
         public void onAnswers(Answers answers) {
             end();
             route.heard(repliedNs);
-            if (answers.answers().size() != asked.size()
-                    || answers.certificates().size() > asked.size()) {
-                disbelieve();
-            } else if (!asked.stream().allMatch(parcel -> parcel.fate().isDone())) {
+            if (!asked.stream().allMatch(parcel -> parcel.fate().isDone())) {
                 errands.verify(answers.certificates(), valid -> {
                     if (valid) {
                         weigh(this, answers);
                     } else {
-                        disbelieve();
+                        // Nothing says what it did with the entries.
+                        parcels.mayHaveBeenTaken();
+                        fail();
                     }
                 });
             } else if (wave == 1 && repliedNs - servedNs < routes.roundTripNs()) {
@@ -151,8 +143,13 @@ public final class Delivery {
             fail();
         }
 
+        /** Whether its waits are the cluster's own, with no handshake or burst in them. */
+        private boolean isTypical() {
+            return wasOpen && !burst;
+        }
+
         private void measure() {
-            if (typical) {
+            if (isTypical()) {
                 routes.receiptTook(route, repliedNs - sentNs, wave > 1, notices > 1);
             }
         }
@@ -161,12 +158,6 @@ public final class Delivery {
             replied = true;
             repliedNs = transport.monotonicNs();
             route.used(-asked.size(), repliedNs);
-        }
-
-        /** Its answer is false, so nothing says what it did with the entries. */
-        private void disbelieve() {
-            parcels.mayHaveBeenTaken();
-            fail();
         }
 
         private void fail() {
@@ -183,7 +174,8 @@ public final class Delivery {
         this.burst = parcels.size() >= BURST;
         this.startNs = transport.monotonicNs();
         this.servedNs = startNs;
-        this.closesAtNs = startNs + Math.max(0, untilCloseNs());
+        this.deadline = new Deadline(transport, errands.closeNs());
+        this.turn = routes.backlog.nextTurn();
     }
 
     /** Gives each parcel a fate, within 14 s of the close. */
@@ -191,7 +183,37 @@ public final class Delivery {
         new Delivery(routes, errands, parcels).sendOne();
     }
 
+    /** Joins another delivery's request, unless that would be in vain. */
+    void goAlong(Convoy convoy, Errands others, Route route) {
+        if (others.equals(errands)
+                && isStranded()
+                && !refusers.has(route.validator)
+                && flying.stream().noneMatch(attempt -> attempt.route.equals(route))
+                && !isOver()) {
+            waves++;
+            awaitWave(board(convoy, route, false));
+            if (isInOutage()) {
+                waitInOutage();
+            }
+        }
+    }
+
+    /** Another of the client's bids has a receipt. */
+    void wake() {
+        if (!woken && (isStranded() || (!isInOutage() && transport.monotonicNs() - askedNs > routes.trustNs()))) {
+            woken = true;
+            sendOne();
+        }
+    }
+
+    /** Whether no validator has the entries, and none that was asked shows any life. */
+    private boolean isStranded() {
+        long nowNs = transport.monotonicNs();
+        return flying.stream().allMatch(attempt -> attempt.notices == 0 && attempt.route.isSilent(nowNs));
+    }
+
     private void sendOne() {
+        routes.backlog.remove(turn);
         if (isInOutage()) {
             sendInOutage();
             return;
@@ -216,13 +238,9 @@ public final class Delivery {
         long nowNs = transport.monotonicNs();
         // A refusal is quick and earns no blame, so its sender would otherwise be the best choice every time.
         tried = refusers;
-        long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
+        long holders = holders();
         boolean mayDial = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0;
-        // So few may be liars or out of room, and an open connection would always be preferred to a new one.
-        boolean cornered = (busy.size() > 0 || refusers.size() > 0)
-                && busy.size() <= routes.expendable()
-                && routes.best(busy, route -> route.isLinked() && !refusers.has(route.validator))
-                        .isEmpty();
+        boolean cornered = isCornered();
         if (holders <= routes.expendable()) {
             send(
                     1,
@@ -233,14 +251,24 @@ public final class Delivery {
         waitInOutage();
     }
 
+    /** So few may be liars or out of room, and an open connection would always be preferred to a new one. */
+    private boolean isCornered() {
+        return (busy.size() > 0 || refusers.size() > 0)
+                && busy.size() <= routes.expendable()
+                && routes.best(busy, route -> route.isLinked() && !refusers.has(route.validator))
+                        .isEmpty();
+    }
+
     private void waitInOutage() {
         seeking = false;
-        long gapNs = routes.outage.gapNs(troubleNs(), untilCloseNs());
-        long dueNs = askedNs + transport.random().nextLong(gapNs / 2, gapNs * 3 / 2);
-        schedule(dueNs - transport.monotonicNs(), () -> {
+        long sinceNs = transport.monotonicNs() - askedNs;
+        long usableNs = deadline.untilCloseNs() + sinceNs - routes.trustNs();
+        schedule(routes.outage.gapNs(troubleNs(), usableNs, transport.random()) - sinceNs, () -> {
+            woken = false;
             noteTrouble();
             sendOne();
         });
+        routes.backlog.add(turn, this);
     }
 
     /** A bid's first request, its copies and one new connection are all to liars for one client in 50,000. */
@@ -258,7 +286,7 @@ public final class Delivery {
 
     /** After the close a bid needs many validators' word, and a burst is few requests for its size. */
     private boolean isInOutage() {
-        return !burst && routes.outage.isOn(transport.monotonicNs()) && untilCloseNs() > 0;
+        return !burst && routes.outage.isOn(transport.monotonicNs()) && deadline.untilCloseNs() > 0;
     }
 
     /** Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one. */
@@ -269,20 +297,34 @@ public final class Delivery {
             Optional<Route> next = routes.best(asked(), wanted.and(route -> !route.isSilent(nowNs)));
             if (next.isPresent()) {
                 waves += sent == 0 ? 1 : 0;
-                Attempt attempt = new Attempt(next.get(), withinNs > 0);
-                flying.add(attempt);
-                extraNs = Math.min(extraNs, routes.carry(attempt.route, attempt.asked.size()));
-                errands.submit(attempt.route.validator, Parcel.bytes(attempt.asked), withinNs, attempt);
+                Convoy convoy = new Convoy();
+                extraNs = Math.min(extraNs, board(convoy, next.get(), withinNs > 0));
+                if (withinNs == 0 && !burst) {
+                    routes.backlog.fill(convoy, errands, next.get());
+                }
+                convoy.submit(errands, next.get().validator, withinNs);
             } else if (sent == 0) {
                 return false;
             }
         }
+        awaitWave(extraNs);
+        return true;
+    }
+
+    /** Returns how much longer than usual the answer may take. */
+    private long board(Convoy convoy, Route route, boolean choosy) {
+        Attempt attempt = new Attempt(route, choosy);
+        flying.add(attempt);
+        convoy.add(turn, attempt.asked, attempt);
+        return routes.carry(route, attempt.asked.size());
+    }
+
+    private void awaitWave(long extraNs) {
         noticed = false;
         seeking = false;
-        askedNs = nowNs;
-        receiptDueNs = nowNs + extraNs + grown(routes.wordNs(), 1);
-        whenLate(extraNs + grown(routes.noticeNs(), 4), true);
-        return true;
+        askedNs = transport.monotonicNs();
+        receiptDueNs = askedNs + extraNs + deadline.grown(routes.wordNs(), 1);
+        whenLate(extraNs + deadline.grown(routes.noticeNs(), 4), true);
     }
 
     /** Never blames a validator for this machine's own delay in reading or verifying its answer. */
@@ -307,7 +349,7 @@ public final class Delivery {
     private void onLate(long nowNs) {
         flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
         tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
-        long holders = flying.stream().filter(attempt -> attempt.notices > 0).count();
+        long holders = holders();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
         boolean excused = flying.stream().anyMatch(attempt -> attempt.notices > 2);
         noteTrouble();
@@ -316,7 +358,7 @@ public final class Delivery {
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
             whenLate(LONG_NS, true);
-        } else if (holders > 0 && untilCloseNs() <= 0) {
+        } else if (holders > 0 && deadline.untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS / 2, this::sendOne);
         } else if (!noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
@@ -326,7 +368,7 @@ public final class Delivery {
 
     private void seek() {
         if (!send(1, 0, route -> route.isHeardSince(startNs))) {
-            whenLate(grown(noticed ? routes.wordNs() : routes.pongNs(), noticed ? 1 : 4), true);
+            whenLate(deadline.grown(noticed ? routes.wordNs() : routes.pongNs(), noticed ? 1 : 4), true);
             routes.seekLife(asked());
             if (!seeking) {
                 seeking = true;
@@ -362,6 +404,7 @@ public final class Delivery {
             if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
             }
+            routes.backlog.wake();
         }
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));
@@ -399,13 +442,23 @@ public final class Delivery {
             }
         }
         busy = busy.with(validator);
+        // One that says so promptly lacks room and not time, so a handshake is no burden.
+        if (attempt.repliedNs - attempt.sentNs <= routes.calmNoticeNs() + (attempt.wasOpen ? 0 : routes.handshakeNs())
+                && !attempt.choosy
+                && flying.isEmpty()
+                && isCornered()
+                && !isOver()
+                && send(1, 0, route -> !route.isLinked())) {
+            return;
+        }
         goOn(false, !attempt.choosy && !routes.hasRoom(asked()), hintNs);
     }
 
     private void moveOn(Attempt attempt) {
         flying.remove(attempt);
         tried = tried.with(attempt.route.validator);
-        goOn(refusers.has(attempt.route.validator), tried.size() > 1 && routes.haveMostFailed(), 0);
+        boolean refused = refusers.has(attempt.route.validator);
+        goOn(refused, !refused && tried.size() > 1 && routes.haveMostFailed(), 0);
     }
 
     /** Nothing is sent while a request of the latest wave is still out with the timer on it. */
@@ -427,20 +480,18 @@ public final class Delivery {
     /** For when no validator is worth asking. Refusing the same entries again and again would keep them from their work. */
     private void pause(long hintNs) {
         seeking = false;
-        long waitNs = Math.clamp(grown(Math.min(hintNs, untilCloseNs() / 4), 1), 2 * BEHIND_NS, LONG_NS);
+        long waitNs =
+                Math.clamp(deadline.grown(Math.min(hintNs, deadline.untilCloseNs() / 4), 1), 2 * BEHIND_NS, LONG_NS);
         schedule(transport.random().nextLong(waitNs / 2, waitNs), this::sendOne);
     }
 
-    /** A wait grows to such a part of the time so far, but not past half the time that is left until the close. */
-    private long grown(long waitNs, int part) {
-        long grownNs = Math.min(LONG_NS, (transport.monotonicNs() - startNs) / part);
-        long leftNs = untilCloseNs();
-        return Math.max(waitNs, leftNs > 0 ? Math.min(grownNs, leftNs / 2) : grownNs);
+    private void schedule(long delayNs, Runnable action) {
+        routes.backlog.remove(turn);
+        deadline.schedule(delayNs, action);
     }
 
-    private void schedule(long delayNs, Runnable action) {
-        timer.cancel();
-        timer = transport.after(Math.max(0, Math.min(delayNs, closesAtNs + graceNs - transport.monotonicNs())), action);
+    private long holders() {
+        return flying.stream().filter(attempt -> attempt.notices > 0).count();
     }
 
     private ValidatorSet asked() {
@@ -451,18 +502,11 @@ public final class Delivery {
         return asked;
     }
 
-    private long untilCloseNs() {
-        return errands.closeNs() - transport.wallNs();
-    }
-
     private boolean isOver() {
-        if (transport.monotonicNs() - closesAtNs >= graceNs
-                && flying.stream().anyMatch(attempt -> attempt.notices > 0)) {
-            graceNs = FOR_THE_CUT_NS;
-        }
-        boolean over = parcels.settle(!flying.isEmpty(), closesAtNs + graceNs);
+        boolean over = parcels.settle(!flying.isEmpty(), deadline.giveUpNs(holders() > 0));
         if (over) {
-            timer.cancel();
+            routes.backlog.remove(turn);
+            deadline.cancel();
         }
         return over;
     }

@@ -1,6 +1,7 @@
 package gavel.client.policy;
 
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /**
  * One client's belief that the whole cluster is in trouble, and how long its bids then wait between requests. An outage
@@ -27,8 +28,17 @@ final class Outage {
         return lastedNs > 0 && nowNs - seenNs < Patience.MEMORY_NS;
     }
 
-    /** As long as the outage has lasted, but no more than half the time that is left, and no less than {@code leastNs}. */
-    long gapNs(long leastNs, long untilCloseNs) {
-        return Math.max(leastNs, Math.min(Math.min(lastedNs, LONGEST_GAP_NS), untilCloseNs / 2));
+    /**
+     * About as long as the outage has lasted, but no more than half the time that is left, and no less than
+     * {@code leastNs}. It never steps over the last moment for a try.
+     *
+     * @param usableNs from the latest try until the last moment at which another is sure to be in time
+     */
+    long gapNs(long leastNs, long usableNs, RandomGenerator random) {
+        long meanNs = Math.max(leastNs, Math.min(Math.min(lastedNs, LONGEST_GAP_NS), usableNs / 2));
+        long gapNs = random.nextLong(meanNs / 2, meanNs * 3 / 2);
+        // The last tries of all clients must not come in one instant.
+        long lastNs = usableNs - random.nextLong(leastNs / 4);
+        return lastNs > leastNs / 4 ? Math.min(gapNs, lastNs) : gapNs;
     }
 }

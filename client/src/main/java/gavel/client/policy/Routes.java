@@ -24,6 +24,7 @@ public final class Routes {
     private static final double RECEIPT_ROUND_TRIPS = 5.75;
 
     final Outage outage = new Outage();
+    final Backlog backlog;
 
     private final Cluster cluster;
     private final Transport transport;
@@ -42,6 +43,7 @@ public final class Routes {
     public Routes(Cluster cluster, Transport transport) {
         this.cluster = cluster;
         this.transport = transport;
+        this.backlog = new Backlog(transport);
         this.routes =
                 IntStream.rangeClosed(1, cluster.size()).mapToObj(Route::new).toList();
     }
@@ -106,6 +108,10 @@ public final class Routes {
 
     long noticeNs() {
         return notice.ns(roundTripNs, transport.monotonicNs());
+    }
+
+    long calmNoticeNs() {
+        return notice.calmNs(roundTripNs);
     }
 
     /** A pong needs no work. */
@@ -259,7 +265,7 @@ public final class Routes {
         transport.hangUp(route.validator);
     }
 
-    private long handshakeNs() {
+    long handshakeNs() {
         return 3 * roundTripNs;
     }
 

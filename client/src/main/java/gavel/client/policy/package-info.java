@@ -5,6 +5,8 @@
  *
  * <ul>
  *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Parcels} weighs the answers.
+ *   <li>{@code Outage} spaces the tries while the whole cluster is in trouble. {@code Backlog} has the deliveries that
+ *       wait meanwhile, and a {@code Convoy} carries them together.
  *   <li>{@code Routes} is the one table of what a client knows about each validator, and ranks them.
  *   <li>{@code Patience} says how long a notice and a receipt may take.
  *   <li>{@code Upkeep} opens connections before they are needed, and keeps them alive.

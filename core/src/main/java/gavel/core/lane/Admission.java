@@ -24,9 +24,6 @@ import java.util.function.Supplier;
  * goes past the listing, the cryptography, the funds and the room into this process's own lane.
  */
 final class Admission {
-    /** A lane whose receipts are this late takes no more, so that its clients go elsewhere. */
-    private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
-
     /** Heartbeats take about so long, so peers' clocks seem that far behind. */
     private static final long SEEMS_BEHIND_NS = Duration.ofMillis(50).toNanos();
 
@@ -172,9 +169,7 @@ final class Admission {
         if (receipts.isCutOff()) {
             return Optional.of(Reason.NO_QUORUM);
         }
-        return receipts.ownAgeNs() >= STALLED_NS || proposer.roomLeft() <= 0
-                ? Optional.of(Reason.BUSY)
-                : Optional.empty();
+        return receipts.isStalled() || proposer.roomLeft() <= 0 ? Optional.of(Reason.BUSY) : Optional.empty();
     }
 
     private Reason whyOver() {

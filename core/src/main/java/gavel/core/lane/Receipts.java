@@ -80,6 +80,10 @@ final class Receipts {
     /** Taken for the usual wait until this process's own lane has shown one. */
     private static final long FIRST_GUESS_NS = Duration.ofMillis(80).toNanos();
 
+    /** A look that comes this late shows that the process itself has stood still. */
+    private static final long PAUSE_NS = Duration.ofMillis(100).toNanos();
+
+    private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
     private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
 
     /** How long the last batches' clients wait for the cut, and for the acks that follow it. */
@@ -107,15 +111,20 @@ final class Receipts {
     private final RecentAcks recent = new RecentAcks();
     private final Deque<Wait> ownWaits = new ArrayDeque<>();
     private final RunningMedian ownWaitNs = new RunningMedian();
+    private long ownReceiptNs;
     private long syncNs;
     private OptionalLong endedNs = OptionalLong.empty();
     private boolean looking;
+    private long lookedNs;
+    private long resumedNs;
 
     Receipts(Self self, Replica replica, long closeNs) {
         this.self = self;
         this.replica = replica;
         this.closeNs = closeNs;
         this.counter = new AckCounter(self.host());
+        this.ownReceiptNs = self.host().monotonicNs();
+        this.resumedNs = ownReceiptNs - PAUSE_NS;
     }
 
     /** Starts the wait for a batch that this process has just proposed. */
@@ -182,6 +191,15 @@ final class Receipts {
         return ownWaits.isEmpty() ? 0 : self.host().monotonicNs() - ownWaits.getFirst().sinceNs;
     }
 
+    /**
+     * Whether this process's own lane has had no receipt for too long, with a batch out. A lane that is slow but moves
+     * is not stalled: that is most often the whole cluster's pace, and its clients would fare no better elsewhere.
+     */
+    boolean isStalled() {
+        long waitNs = Math.min(ownAgeNs(), self.host().monotonicNs() - ownReceiptNs);
+        return waitNs >= Math.max(STALLED_NS, 2 * Math.min(ownWaitNs.value(), HOPELESS_NS / 2));
+    }
+
     /** Until there has been a receipt, this process's own disk is the only guide to how long its peers must be silent. */
     void syncTook(long ns) {
         syncNs = ns;
@@ -189,6 +207,11 @@ final class Receipts {
 
     /** Whether those that this process has not heard for a while, with a batch out, could be a quorum without it. */
     boolean isCutOff() {
+        long nowNs = self.host().monotonicNs();
+        // What its peers said while it stood still has yet to be read.
+        if (looking && (nowNs - lookedNs >= PAUSE_NS || nowNs - resumedNs < PAUSE_NS / 2)) {
+            return false;
+        }
         long ageNs = ownAgeNs();
         // A certificate shows that a quorum did answer, and in a quiet auction it may then be silent until a heartbeat.
         boolean answered = ageNs > 0 && isCertified(ownWaits.getFirst().batch);
@@ -222,6 +245,7 @@ final class Receipts {
         waitsByOwner.merge(batch.lane().owner(), 1, Integer::sum);
         if (!looking) {
             looking = true;
+            lookedNs = wait.sinceNs;
             self.repeat(BETWEEN_LOOKS, this::look);
         }
         return wait;
@@ -294,7 +318,8 @@ final class Receipts {
             self.host().mark(Mark.RECEIPTS_FROM_THE_CUT);
         }
         if (own != null) {
-            ownWaitNs.add(self.host().monotonicNs() - wait.sinceNs);
+            ownReceiptNs = self.host().monotonicNs();
+            ownWaitNs.add(ownReceiptNs - wait.sinceNs);
             own.onReceipt().run();
             // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between
             // stamps.
@@ -308,6 +333,8 @@ final class Receipts {
 
     private boolean look() {
         long nowNs = self.host().monotonicNs();
+        resumedNs = nowNs - lookedNs >= PAUSE_NS ? nowNs : resumedNs;
+        lookedNs = nowNs;
         boolean cutOff = isCutOff();
         // A stall of the whole cluster lengthens this too, so that copies do not feed it.
         long patienceNs = Math.max(usualNs(), ownAgeNs()) * 3 / 2;

@@ -16,8 +16,10 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.LaneId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,40 @@ class TimelyReceiptsTest {
 
         bench.run(250);
         bench.ack(own, 40, 2, 3, 4);
+        reply.assertReceipt(bid, 40);
+    }
+
+    @Test
+    void aLaneWhoseReceiptsAllTakeASecondKeepsTakingBids() {
+        List<Reply> replies = new ArrayList<>();
+        Deque<Batch> out = new ArrayDeque<>();
+        Deque<Long> dueMs = new ArrayDeque<>();
+        for (int known = 0; replies.size() < 30; ) {
+            replies.add(bench.send(1, bid(0)));
+            bench.run(200);
+            for (; known < bench.ownBatches().size(); known++) {
+                out.add(bench.ownBatches().get(known));
+                dueMs.add(bench.nowMs() + 800);
+            }
+            while (!dueMs.isEmpty() && dueMs.element() <= bench.nowMs()) {
+                Batch own = out.remove();
+                long stampMs = dueMs.remove();
+                PEERS.forEach(peer -> bench.deliver(votes(peer, own, stampMs)));
+                bench.ack(own, stampMs, 2, 3, 4);
+            }
+        }
+        assertThat(replies.subList(5, 20)).allMatch(reply -> reply.words().equals(List.of("receipt")));
+    }
+
+    @Test
+    void anOwnerThatStoodStillDoesNotTakeThatForItsPeersSilence() {
+        Reply reply = bench.send(1, bid);
+        bench.run(TICK_MS);
+        bench.inEarshot = List.of();
+
+        bench.host.standStillMs(250);
+        bench.run(20);
+        bench.ack(bench.ownBatches().getFirst(), 40, 2, 3, 4);
         reply.assertReceipt(bid, 40);
     }
 

@@ -1,0 +1,70 @@
+package gavel.client.policy;
+
+import gavel.protocol.api.Answers;
+import gavel.protocol.lane.CertifiedHeader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** One request that carries the entries of several deliveries, the oldest first. Each hears only of its own. */
+final class Convoy implements Errands.Listener {
+    private record Part(long turn, List<Parcel> parcels, Errands.Listener listener) {}
+
+    private final List<Part> parts = new ArrayList<>(1);
+    private int entries;
+
+    void add(long turn, List<Parcel> parcels, Errands.Listener listener) {
+        parts.add(new Part(turn, parcels, listener));
+        entries += parcels.size();
+    }
+
+    int entries() {
+        return entries;
+    }
+
+    void submit(Errands errands, int validator, long withinNs) {
+        parts.sort(Comparator.comparingLong(Part::turn));
+        List<Parcel> parcels = new ArrayList<>(entries);
+        parts.forEach(part -> parcels.addAll(part.parcels()));
+        errands.submit(validator, Parcel.bytes(parcels), withinNs, this);
+    }
+
+    @Override
+    public void onNotice() {
+        parts.forEach(part -> part.listener().onNotice());
+    }
+
+    @Override
+    public void onAnswers(Answers answers) {
+        if (answers.answers().size() != entries || answers.certificates().size() > entries) {
+            onFailure(true);
+            return;
+        }
+        int from = 0;
+        for (Part part : parts) {
+            int to = from + part.parcels().size();
+            part.listener().onAnswers(parts.size() == 1 ? answers : slice(answers, from, to));
+            from = to;
+        }
+    }
+
+    @Override
+    public void onFailure(boolean mayHaveArrived) {
+        parts.forEach(part -> part.listener().onFailure(mayHaveArrived));
+    }
+
+    /** Some of the answers, with only the certificates that they name. */
+    private static Answers slice(Answers all, int from, int to) {
+        List<CertifiedHeader> certificates = new ArrayList<>();
+        List<Answers.Answer> answers = new ArrayList<>();
+        for (Answers.Answer answer : all.answers().subList(from, to)) {
+            if (answer instanceof Answers.Acknowledged(int certificate, var path)) {
+                answers.add(new Answers.Acknowledged(certificates.size(), path));
+                certificates.add(all.certificates().get(certificate));
+            } else {
+                answers.add(answer);
+            }
+        }
+        return new Answers(certificates, answers);
+    }
+}

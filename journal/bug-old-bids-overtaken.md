@@ -1,0 +1,31 @@
+# On a slow cluster, old bids missed the close while later ones counted
+
+**Found by** the check of the promises, and shown on real processes by an independent model tester of load.
+
+**How it showed.** With the validators starved, bids sent 20 s before the close did not count and later ones did. The rehearsal printed "Every promise held".
+
+**Causes.**
+
+1. A lane answered `busy` while any of its receipts was 600 ms late. Once every receipt took that long, all lanes were shut most of the time, though
+   a tick costs the same whatever it carries. The refused bids went round and were proposed in several lanes.
+2. A bid that was turned away waited up to 3 s by itself, while the same client's next bid went at once.
+3. The checker failed a day for missed bids only if all were missed.
+
+**Fix.** A lane is stalled only if it has had no receipt at all for 600 ms, or for twice its usual wait. A client's waiting bids go along with whatever
+it sends next, the oldest first (`Backlog`, `Convoy`). The checker fails a day on which a bid was passed over (`PassedOver`).
+
+| the simulated rush, with 200 ms between validators | before | after |
+| --- | --- | --- |
+| bids due over 1.6 s before the close that had no receipt by then | 469 | 0 |
+| requests that a core took, for each bid | 2.45 | 1.03 |
+
+The two changes were not measured apart.
+
+**What is left.** A validator does not know a bid's age, so between clients there is no order. That matters only once the machines cannot take all
+the bids. Seven cold validators and their load on two shared cores, slowed to 15%, take under a tenth of a day of 15,000, before and after, and the rehearsal now fails that day.
+Holding refused entries at the validator would order them, but each client sends copies to eight, and all eight would check them.
+
+**Cost.** A slow lane keeps more clients waiting on it. A request in an outage may carry 64 entries, and is answered whole.
+
+**Tests.** `TimelyReceiptsTest.aLaneWhoseReceiptsAllTakeASecondKeepsTakingBids`, `OutageTest.aNewBidTakesTheWaitingOnesAlongAndGoesBehindThem`
+and `CheckerTest.aBidThatIsPassedOverForALaterOne`.
