@@ -11,4 +11,7 @@ receipt, or logged a block, and then lost their disks. Every disk and every mess
 second, with a result that lacks an acknowledged bid, or with a second block at one height. n-q+1 is the least number that meets every quorum. So the shard waits, and goes on if
 enough of the old disks are put back.
 
+**The store's other untried faults** were tried on real processes at the same time: a sync that fails after its write, a write that fails, and a start on a full disk.
+Each time the process exited with 1 and moved nothing, and the auction later settled with every acknowledged bid.
+
 **Test.** `TooManyDisksTest` is expected to fail.

@@ -42,6 +42,7 @@ class ReadinessTest {
         assertThat(doctor("a", 0)).contains("stopping this one leaves no quorum");
         assertThat(doctor("b", 0)).containsPattern("fail +process +it has waited over 10 s for its disk");
         admin.stall(config("b", 0), false);
+        admin.await(config("b", 0), Health::ready);
 
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve\nnorth,1\n");
         admin.ok("exchange list @lots.csv --name day --close +1h --key @exchange.key" + CLUSTER);

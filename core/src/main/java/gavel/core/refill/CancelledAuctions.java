@@ -72,6 +72,7 @@ public final class CancelledAuctions {
 
     private int seen;
     private int checked;
+    private int syncing;
 
     /** @param refilled whether this process has got back all that it may once have held, since its start */
     public CancelledAuctions(Self self, ControlLog log, BooleanSupplier refilled) {
@@ -91,8 +92,9 @@ public final class CancelledAuctions {
         return CHECKED.get(store).filter(checked -> place >= checked).isPresent();
     }
 
+    /** Whether all are copied, and a process that is stopped now would know that. */
     public boolean isIdle() {
-        return copies.isEmpty();
+        return copies.isEmpty() && syncing == 0;
     }
 
     public boolean isCopying(Digest auction) {
@@ -118,6 +120,10 @@ public final class CancelledAuctions {
         if (done > checked) {
             checked = done;
             CHECKED.put(self.store(), checked);
+            if (!refilled.getAsBoolean()) {
+                syncing++;
+                self.store().afterSync(() -> syncing--);
+            }
         }
     }
 

@@ -305,19 +305,14 @@ public final class Database implements AutoCloseable {
     }
 
     private StoreException failure(String verb, Exception cause) {
-        boolean damage = cause instanceof RocksDBException e && isDamage(e);
+        boolean damage = cause instanceof RocksDBException e
+                && e.getStatus() != null
+                && (e.getStatus().getCode() == Status.Code.Corruption
+                        || String.valueOf(e.getMessage()).contains("No such file or directory"));
         String why = HELD.matcher(String.valueOf(cause.getMessage())).find()
                 ? "another process has it open"
                 : cause instanceof RocksDBException ? cause.getMessage() : cause.toString();
         return new StoreException("cannot " + verb + " the store in " + folder + ": " + why, damage, cause);
-    }
-
-    /** RocksDB also calls it corruption when a look at one of its files fails, and then quotes that error. */
-    private static boolean isDamage(RocksDBException failure) {
-        String message = String.valueOf(failure.getMessage());
-        return failure.getStatus() != null
-                && (message.contains("No such file or directory")
-                        || (failure.getStatus().getCode() == Status.Code.Corruption && !message.contains("IO error")));
     }
 
     /** The first key after all that start with {@code prefix}. No key starts with the byte 0xff. */
