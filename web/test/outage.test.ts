@@ -22,7 +22,7 @@ const held = async (account: string): Promise<string> =>
   JSON.parse(await market.gavel("account", "show", "--account", account, "--json")).balance.held;
 
 async function withdraw(page: Page, lot: string) {
-  await change(page, lot);
+  await press(page, `Change the bid of 1400.00 on ${lot}`);
   await press(page, "Withdraw");
   await page.keyboard.press("Escape");
 }
@@ -68,7 +68,7 @@ after(async () => {
   assert.deepEqual(market.faults, []);
 });
 
-test("while no validator answers, a reloaded page lists the bids and takes a withdrawal of each", async () => {
+test("while no validator answers, a reloaded page lists the bids and takes a change to each", async () => {
   const desk = pages.restarted;
   await desk.reload();
   // More than the connections that a browser opens to one host.
@@ -79,13 +79,18 @@ test("while no validator answers, a reloaded page lists the bids and takes a wit
     await row(desk, lot, "withdrawal pending").waitFor({ timeout: 20_000 });
   }
   await see(desk, "has not been compared with the cluster");
+
+  await change(desk, "lot-a");
+  await desk.getByLabel("New amount").fill("1200");
+  await press(desk, "Replace");
+  await row(desk, "lot-a", "1,400.00", "replacement pending").waitFor();
 });
 
 test("so does a desk that is started in the outage", async () => {
   await market.killDesk("restarted");
   const desk = await market.openAt(long, await market.desk("restarted"));
   await withdraw(desk, "lot-a");
-  await row(desk, "lot-a", "withdrawal pending").waitFor();
+  await row(desk, "lot-a", "1,400.00", "withdrawal pending").waitFor();
 });
 
 test("the withdrawal of a bid that the folder lacks is shown as pending, with no claim of a receipt", async () => {

@@ -3,7 +3,7 @@ import { count, message, money } from "../ui/format.ts";
 import { usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Auction, auctionApi, cents, type Offer } from "./api.ts";
+import { type Auction, auctionApi, cents, type Offer, orRefusal, Refusal } from "./api.ts";
 import { isForceable } from "./task.tsx";
 
 const RETRY_MS = 5_000;
@@ -23,10 +23,12 @@ interface Props {
 }
 
 export function Again({ auction, bids, onChosen }: Props) {
-  const { value: offer, error } = usePoll(auction.id, auctionApi(auction.id).offer, RETRY_MS, () => true, bids);
-  if (!offer) {
-    return error === undefined ? null : (
-      <Notice tone="wait">Your bids in the listing that was cancelled cannot be offered: {message(error)}</Notice>
+  const ask = () => orRefusal(auctionApi(auction.id).offer());
+  const { value: offer, error } = usePoll(auction.id, ask, RETRY_MS, () => true, bids);
+  if (!offer || offer instanceof Refusal) {
+    const failure = offer ?? error;
+    return failure === undefined ? null : (
+      <Notice tone="wait">Any bids that you had in the cancelled listing cannot be offered: {message(failure)}</Notice>
     );
   }
   const { unplaced, leftOut } = offer;

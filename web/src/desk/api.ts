@@ -132,6 +132,10 @@ export interface Won {
 /** The cluster has said no, so asking again is no use. */
 export class Refusal extends Error {}
 
+/** Makes a refusal an answer, which ends the asking. */
+export const orRefusal = <T>(asked: Promise<T>) =>
+  asked.catch((error) => (error instanceof Refusal ? error : Promise.reject(error)));
+
 const REFUSED = 409;
 const UNDER_WAY = 202;
 const UNDER_WAY_MS = 200;

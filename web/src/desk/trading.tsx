@@ -4,7 +4,17 @@ import { count, message, money, sum } from "../ui/format.ts";
 import { useAfter, usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { Table } from "../ui/table.tsx";
-import { type Auction, auctionApi, cents, type OwnBid, Refusal, type Stored, stands, type Won } from "./api.ts";
+import {
+  type Auction,
+  auctionApi,
+  cents,
+  type OwnBid,
+  orRefusal,
+  Refusal,
+  type Stored,
+  stands,
+  type Won,
+} from "./api.ts";
 import { hasEnded } from "./auction.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
@@ -85,13 +95,7 @@ function Doubts({ stored: { bids, unknown, remarks } }: { stored: Stored }) {
 
 /** Asks the cluster about the bids in each stage, and now and then until the end, since another copy may be in use. */
 function useRefresh(auction: Auction) {
-  const ask = () =>
-    auctionApi(auction.id)
-      .refresh()
-      .then(
-        () => ({ refusal: undefined }),
-        (error) => (error instanceof Refusal ? { refusal: error } : Promise.reject(error)),
-      );
+  const ask = () => orRefusal(auctionApi(auction.id).refresh());
   const key = `${auction.id} ${auction.stage}`;
   const { value, error } = usePoll(
     key,
@@ -100,7 +104,7 @@ function useRefresh(auction: Auction) {
     () => hasEnded(auction),
   );
   const slow = useAfter(key, SLOW_MS) && value === undefined;
-  const failure = value?.refusal ?? error;
+  const failure = value instanceof Refusal ? value : error;
   return { done: value !== undefined, error: failure, overdue: slow || failure !== undefined };
 }
 

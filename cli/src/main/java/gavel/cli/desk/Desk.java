@@ -128,6 +128,8 @@ final class Desk {
     }
 
     List<String> lots(Digest auction) {
+        // A replacement needs the listing too, and should not have to ask for it in an outage.
+        bids(auction).getReady();
         return Futures.await(client.reader().listing(auction)).lots().stream()
                 .map(Listing.Lot::name)
                 .toList();

@@ -18,9 +18,7 @@ public final class DeskCommand extends TraderAction {
     private int port;
 
     @Override
-    protected Exit run(Client client, Trader atStart) throws IOException, InterruptedException {
-        // A command's instruction dates from its start, and each of the desk's from when it is given.
-        Trader trader = new Trader(client, atStart.folder());
+    protected Exit run(Client client, Trader trader) throws IOException, InterruptedException {
         if (port < 0 || port > 65_535) {
             throw new IllegalArgumentException("a port is from 1 to 65535, not " + port);
         }
