@@ -12,6 +12,6 @@
 **Wrong turns.** The two kinds of file first shared a sealed interface. That gives them a type field in JSON, so no released receipt could be read.
 The releases' fixtures showed it.
 
-**Cost.** `bid receipt` by lot or reference needs a quorum, unless the folder was compared after the auction ended.
+**Cost.** `bid receipt` by lot or reference needs a quorum, until the folder has the bid's row in the result.
 
 **Test.** `LostReceiptTest`.

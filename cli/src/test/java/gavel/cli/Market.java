@@ -11,6 +11,7 @@ import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidStore;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
+import gavel.client.trader.Note;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.AuctionInfo;
@@ -146,7 +147,7 @@ abstract class Market {
     }
 
     static void storeRefusal(Path file, Digest slot, Reason reason) throws IOException {
-        store(file, new BidStore.Change(List.of(), List.of(), List.of(new BidStore.Refused(slot, reason))));
+        store(file, new BidStore.Change(List.of(), List.of(), List.of(new Note.Refused(slot, reason))));
     }
 
     /** Leaves an entry in the store that no validator has seen. The wish must give its deposit. */

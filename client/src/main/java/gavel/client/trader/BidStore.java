@@ -1,6 +1,17 @@
 package gavel.client.trader;
 
 import gavel.client.Fate;
+import gavel.client.trader.Note.Checked;
+import gavel.client.trader.Note.Complete;
+import gavel.client.trader.Note.Excluded;
+import gavel.client.trader.Note.Found;
+import gavel.client.trader.Note.Given;
+import gavel.client.trader.Note.Held;
+import gavel.client.trader.Note.Received;
+import gavel.client.trader.Note.Refused;
+import gavel.client.trader.Note.Resent;
+import gavel.client.trader.Note.Revealed;
+import gavel.client.trader.Note.TurnedAway;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -12,7 +23,6 @@ import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.RevealedRow;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
-import gavel.wire.Tag;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,63 +76,6 @@ public final class BidStore {
             return new Money(entry.depositCents(0));
         }
     }
-
-    /** Something learnt about a slot. */
-    public sealed interface Note {
-        Digest slot();
-    }
-
-    @Tag(1)
-    public record Received(Digest slot, int certificate, MerkleTree.Path path) implements Note {}
-
-    /** It never counts. Only a release before 3.0.0 stored a reason here that is not final. */
-    @Tag(2)
-    public record Refused(Digest slot, Reason reason) implements Note {}
-
-    /** It was turned away for a reason that can pass. A validator may have kept a copy, so it is still in doubt. */
-    @Tag(12)
-    public record TurnedAway(Digest slot, Reason reason) implements Note {}
-
-    /** The proof is kept only where it is the receipt. */
-    @Tag(3)
-    public record Revealed(Digest slot, RevealedRow row, Optional<ProvedRow> proof) implements Note {}
-
-    @Tag(4)
-    public record Excluded(Digest slot) implements Note {}
-
-    /** It is being sent, so its refusal or its being {@link Held} no longer says anything. */
-    @Tag(5)
-    public record Resent(Digest slot) implements Note {}
-
-    /** An entry of the account that the cluster has and that this folder did not seal. */
-    @Tag(6)
-    public record Found(Digest slot, Entries entry, String lot) implements Note {
-        /** The amount is sealed, so the wish's is a blank that must never be shown or compared. */
-        private Sealed asSealed() {
-            Optional<Money> deposit = Optional.of(new Money(entry.depositCents(0)));
-            return new Sealed(slot, entry, Wish.of(lot, Money.ZERO, deposit, ""));
-        }
-    }
-
-    /** A change was given or repeated then, by this machine's clock. Another copy's may be in its way until it is {@link Checked}. */
-    @Tag(7)
-    public record Given(Digest slot, long atNs) implements Note {}
-
-    /** Its rank among the changes of other copies is settled, so it is never sealed again. */
-    @Tag(8)
-    public record Checked(Digest slot) implements Note {}
-
-    /**
-     * A new bid that was stored before a quorum could say whether another copy has placed it. It is not sent until then.
-     *
-     * @param forced the trader allowed it from an old copy
-     */
-    @Tag(9)
-    public record Held(Digest slot, boolean forced) implements Note {}
-
-    /** A quorum was compared with after the auction had ended, so the store lacks nothing. The slot is zero. */
-    @Tag(10)
-    public record Complete(Digest slot) implements Note {}
 
     private final StoreFiles files;
     private final FolderLock lock;

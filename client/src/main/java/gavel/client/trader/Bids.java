@@ -11,7 +11,6 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
-import gavel.protocol.file.RowProofFile;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -311,29 +309,7 @@ public final class Bids {
      * lost, then after the settlement it is the proof of its row.
      */
     public Evidence evidence(String which) {
-        Optional<Evidence> bySlot =
-                store.locked(() -> store.families().bySlot(which).findFirst().flatMap(this::evidence));
-        if (bySlot.isPresent()) {
-            return bySlot.get();
-        }
-        comparisons.now().require();
-        Supplier<Sealed> named = () -> store.families()
-                .bySlot(which)
-                .findFirst()
-                .orElseGet(() -> store.families().find(which).decisive());
-        if (store.locked(() -> evidence(named.get())).isEmpty()) {
-            lookups.fates(stage.update(), Progress.NONE);
-        }
-        return store.locked(() -> {
-            Sealed entry = named.get();
-            return evidence(entry).orElseThrow(() -> {
-                String problem = "there is no receipt for slot %s, which is %s"
-                        .formatted(entry.slot(), views.of(entry).describe());
-                return store.isDoubtful(entry) && !stage.lastHeard().hasEnded()
-                        ? new ClusterException(false, problem + ". Name an earlier slot for its receipt")
-                        : new IllegalArgumentException(problem);
-            });
-        });
+        return new Proofs(store, stage, comparisons, lookups, views).of(which);
     }
 
     /** The same, but it throws if the receipt was lost. */
@@ -354,14 +330,6 @@ public final class Bids {
 
     Comparisons comparisons() {
         return comparisons;
-    }
-
-    private Optional<Evidence> evidence(Sealed entry) {
-        return store.receipt(entry)
-                .<Evidence>map(receipt -> new ReceiptFile(entry.slot(), receipt))
-                .or(() -> store.verdict(entry).orElse(null) instanceof BidStore.Revealed revealed
-                        ? revealed.proof().map(proof -> new RowProofFile(entry.slot(), proof))
-                        : Optional.empty());
     }
 
     /** A held bid that has proved to be a possible double waits for the trader. */

@@ -73,7 +73,7 @@ record Changes(
                 .flatMap(change -> store.families().of(change).rivals(change).stream())
                 .filter(store::isDoubtful)
                 .toList()));
-        long aheadNs = Futures.await(trader.client().reader().clockNs()) - Times.nowNs();
+        long aheadNs = validatorsAheadNs();
         List<Target> latest = store.locked(() -> givenLast(stuck(stuck), aheadNs));
         List<Target> withdrawals =
                 latest.stream().filter(change -> change.bid().isWithdrawal()).toList();
@@ -88,6 +88,13 @@ record Changes(
                         change.wish().deposit()))
                 .toList();
         var _ = change(List.of(), prices, () -> afterSending(() -> replacing(prices, repricings, true)), progress);
+    }
+
+    /** The least difference between the clocks that the time of the question does not explain. */
+    private long validatorsAheadNs() {
+        long askedNs = System.nanoTime();
+        long leastNs = Futures.await(trader.client().reader().clockNs()) - Times.nowNs();
+        return Math.clamp(0, leastNs, leastNs + System.nanoTime() - askedNs);
     }
 
     /** The folder's unconfirmed changes to these bids that a receipt alone would not make stand. Hold the lock. */

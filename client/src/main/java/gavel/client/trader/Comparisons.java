@@ -116,7 +116,7 @@ final class Comparisons {
             return Outcome.WHOLE;
         }
         FoundEntries found;
-        List<BidStore.Found> named;
+        List<Note.Found> named;
         try {
             found = search(before.slots());
             named = withLots(found.entries());
@@ -164,14 +164,14 @@ final class Comparisons {
         return first;
     }
 
-    private List<BidStore.Found> withLots(Entries entries) {
+    private List<Note.Found> withLots(Entries entries) {
         if (entries.count() == 0) {
             return List.of();
         }
         List<Listing.Lot> lots = Futures.await(reader().listing(auction())).lots();
         return IntStream.range(0, entries.count())
                 .filter(i -> entries.lot(i) >= 0 && entries.lot(i) < lots.size())
-                .mapToObj(i -> new BidStore.Found(
+                .mapToObj(i -> new Note.Found(
                         entries.slot(auction(), lookups.shard(), i),
                         entries.only(i),
                         lots.get(entries.lot(i)).name()))

@@ -218,7 +218,7 @@ final class Family {
 
     /** The latest instruction that counts or may count, or else the latest of all. */
     Sealed decisive() {
-        return last(entry -> store.verdict(entry).orElse(null) instanceof BidStore.Revealed revealed
+        return last(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed revealed
                         ? revealed.row().status() != Status.UNFUNDED
                                 && !(revealed.row().status() == Status.VOID
                                         && !rivals(entry).isEmpty())

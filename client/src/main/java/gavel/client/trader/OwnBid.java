@@ -94,11 +94,11 @@ public record OwnBid(
         Optional<Rank> rank = store.receipt(bid).map(receipt -> receipt.rank());
         Optional<Status> status = Optional.empty();
         State state = family.state(bid);
-        if (store.verdict(bid).orElse(null) instanceof BidStore.Revealed revealed) {
+        if (store.verdict(bid).orElse(null) instanceof Note.Revealed revealed) {
             state = State.REVEALED;
             rank = Optional.of(revealed.row().rank());
             status = Optional.of(revealed.row().status());
-        } else if (store.verdict(bid).orElse(null) instanceof BidStore.Excluded || (cancelled && family.stands(bid))) {
+        } else if (store.verdict(bid).orElse(null) instanceof Note.Excluded || (cancelled && family.stands(bid))) {
             state = State.EXCLUDED;
         }
         boolean stands = state == State.ACKNOWLEDGED || state == State.UNCONFIRMED;

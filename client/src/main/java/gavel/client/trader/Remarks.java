@@ -80,7 +80,7 @@ public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<
     }
 
     private static Optional<Status> status(BidStore store, Sealed entry) {
-        return store.verdict(entry).orElse(null) instanceof BidStore.Revealed revealed
+        return store.verdict(entry).orElse(null) instanceof Note.Revealed revealed
                 ? Optional.of(revealed.row().status())
                 : Optional.empty();
     }
