@@ -72,100 +72,6 @@ public final class Delivery {
     /** Whether another bid's receipt has cut a wait short since one last ran out. Its trouble may be its own. */
     private boolean woken;
 
-    /** This delivery's part in one request to one validator. */
-    private final class Attempt implements Errands.Listener {
-        final Route route;
-        final List<Parcel> asked = parcels.open();
-        final int wave = waves;
-        final long sentNs = transport.monotonicNs();
-
-        final boolean wasOpen;
-
-        /** Whether the validator is to take the entries only if it is quick. */
-        final boolean choosy;
-
-        int notices;
-        boolean replied;
-        long repliedNs;
-
-        Attempt(Route route, boolean choosy) {
-            this.choosy = choosy;
-            this.route = route;
-            this.wasOpen = route.isOpen();
-        }
-
-        @Override
-        public void onNotice() {
-            long nowNs = transport.monotonicNs();
-            if (notices++ == 0) {
-                boolean first = flying.stream().allMatch(other -> other.equals(this) || other.notices == 0);
-                noticed = true;
-                seeking = false;
-                routes.noticed(
-                        route,
-                        nowNs - sentNs,
-                        isTypical() && first && !parcels.open().isEmpty());
-            } else {
-                // The second buys only the time until the third, since its sender may be about to die.
-                long allowedNs = notices == 2
-                        ? Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs())
-                        : Math.max(routes.trustNs(), routes.receiptNs());
-                receiptDueNs = startNs + Math.max(allowedNs, receiptDueNs - startNs);
-            }
-        }
-
-        @Override
-        public void onAnswers(Answers answers) {
-            end();
-            route.heard(repliedNs);
-            if (!asked.stream().allMatch(parcel -> parcel.fate().isDone())) {
-                errands.verify(answers.certificates(), valid -> {
-                    if (valid) {
-                        weigh(this, answers);
-                    } else {
-                        // Nothing says what it did with the entries.
-                        parcels.mayHaveBeenTaken();
-                        fail();
-                    }
-                });
-            } else if (wave == 1 && repliedNs - servedNs < routes.roundTripNs()) {
-                // Its copies were no quicker, so the wait was the cluster's.
-                measure();
-            }
-        }
-
-        @Override
-        public void onFailure(boolean mayHaveArrived) {
-            end();
-            if (mayHaveArrived) {
-                parcels.mayHaveBeenTaken();
-            }
-            fail();
-        }
-
-        /** Whether its waits are the cluster's own, with no handshake or burst in them. */
-        private boolean isTypical() {
-            return wasOpen && !burst;
-        }
-
-        private void measure() {
-            if (isTypical()) {
-                routes.receiptTook(route, repliedNs - sentNs, wave > 1, notices > 1);
-            }
-        }
-
-        private void end() {
-            replied = true;
-            repliedNs = transport.monotonicNs();
-            route.used(-asked.size(), repliedNs);
-        }
-
-        private void fail() {
-            route.blame(Grade.FAILED, transport.monotonicNs());
-            moveOn(this);
-        }
-    }
-
     private Delivery(Routes routes, Errands errands, List<Parcel> parcels) {
         this.routes = routes;
         this.transport = routes.transport();
@@ -313,7 +219,7 @@ public final class Delivery {
 
     /** Returns how much longer than usual the answer may take. */
     private long board(Convoy convoy, Route route, boolean choosy) {
-        Attempt attempt = new Attempt(route, choosy);
+        Attempt attempt = new Attempt(this, routes, route, parcels.open(), waves, choosy);
         flying.add(attempt);
         convoy.add(turn, attempt.asked, attempt);
         return routes.carry(route, attempt.asked.size());
@@ -383,6 +289,49 @@ public final class Delivery {
         }
     }
 
+    void onNotice(Attempt attempt) {
+        long nowNs = transport.monotonicNs();
+        if (attempt.notices == 1) {
+            noticed = true;
+            seeking = false;
+            boolean first = holders() == 1 && !parcels.open().isEmpty();
+            routes.noticed(attempt.route, nowNs - attempt.sentNs, attempt.isTypical() && first);
+        } else {
+            // The second buys only the time until the third, since its sender may be about to die.
+            long allowedNs = attempt.notices == 2
+                    ? Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs())
+                    : Math.max(routes.trustNs(), routes.receiptNs());
+            receiptDueNs = startNs + Math.max(allowedNs, receiptDueNs - startNs);
+        }
+    }
+
+    void onAnswers(Attempt attempt, Answers answers) {
+        if (!attempt.asked.stream().allMatch(parcel -> parcel.fate().isDone())) {
+            errands.verify(answers.certificates(), valid -> {
+                if (valid) {
+                    weigh(attempt, answers);
+                } else {
+                    fail(attempt, true);
+                }
+            });
+        } else if (attempt.wave == 1 && attempt.repliedNs - servedNs < routes.roundTripNs()) {
+            // Its copies were no quicker, so the wait was the cluster's.
+            attempt.measure();
+        }
+    }
+
+    void fail(Attempt attempt, boolean mayHaveBeenTaken) {
+        if (mayHaveBeenTaken) {
+            parcels.mayHaveBeenTaken();
+        }
+        attempt.route.blame(Grade.FAILED, transport.monotonicNs());
+        moveOn(attempt);
+    }
+
+    boolean isBurst() {
+        return burst;
+    }
+
     private void weigh(Attempt attempt, Answers answers) {
         Route route = attempt.route;
         long nowNs = transport.monotonicNs();
@@ -413,7 +362,7 @@ public final class Delivery {
         } else {
             parcels.examine(found.suspects, sound -> {
                 if (sound) {
-                    attempt.fail();
+                    fail(attempt, false);
                 } else {
                     moveOn(attempt);
                 }
@@ -443,7 +392,7 @@ public final class Delivery {
         }
         busy = busy.with(validator);
         // One that says so promptly lacks room and not time, so a handshake is no burden.
-        if (attempt.repliedNs - attempt.sentNs <= routes.calmNoticeNs() + (attempt.wasOpen ? 0 : routes.handshakeNs())
+        if (attempt.wasPrompt()
                 && !attempt.choosy
                 && flying.isEmpty()
                 && isCornered()

@@ -1,0 +1,75 @@
+package gavel.client.policy;
+
+import gavel.protocol.api.Answers;
+import java.util.List;
+
+/** One delivery's part in one request to one validator. It keeps that validator's {@link Route} up to date. */
+final class Attempt implements Errands.Listener {
+    final Route route;
+    final List<Parcel> asked;
+    final int wave;
+    final long sentNs;
+
+    /** Whether the validator is to take the entries only if it is quick. */
+    final boolean choosy;
+
+    int notices;
+    boolean replied;
+    long repliedNs;
+
+    private final Delivery delivery;
+    private final Routes routes;
+    private final boolean wasOpen;
+
+    Attempt(Delivery delivery, Routes routes, Route route, List<Parcel> asked, int wave, boolean choosy) {
+        this.delivery = delivery;
+        this.routes = routes;
+        this.route = route;
+        this.asked = asked;
+        this.wave = wave;
+        this.choosy = choosy;
+        this.sentNs = routes.transport().monotonicNs();
+        this.wasOpen = route.isOpen();
+    }
+
+    @Override
+    public void onNotice() {
+        notices++;
+        delivery.onNotice(this);
+    }
+
+    @Override
+    public void onAnswers(Answers answers) {
+        end();
+        route.heard(repliedNs);
+        delivery.onAnswers(this, answers);
+    }
+
+    @Override
+    public void onFailure(boolean mayHaveArrived) {
+        end();
+        delivery.fail(this, mayHaveArrived);
+    }
+
+    /** Whether its answer took no longer than a calm validator's first notice does. */
+    boolean wasPrompt() {
+        return repliedNs - sentNs <= routes.calmNoticeNs() + (wasOpen ? 0 : routes.handshakeNs());
+    }
+
+    /** Whether its waits are the cluster's own, with no handshake or burst in them. */
+    boolean isTypical() {
+        return wasOpen && !delivery.isBurst();
+    }
+
+    void measure() {
+        if (isTypical()) {
+            routes.receiptTook(route, repliedNs - sentNs, wave > 1, notices > 1);
+        }
+    }
+
+    private void end() {
+        replied = true;
+        repliedNs = routes.transport().monotonicNs();
+        route.used(-asked.size(), repliedNs);
+    }
+}
