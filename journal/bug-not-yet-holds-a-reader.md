@@ -5,7 +5,8 @@
 **Cause.** A reader kept one poll open, and tried a new validator only at every sixth, to spare the opening a crowd's handshakes. Two liars cost it 24 s, and each further one as much again.
 
 **Fix.** From 12 s after the close, each poll that brings nothing adds another, up to n - q + 1. Polls last 4 s, so eight are open by 28 s.
+The TypeScript client asked all validators in turn, which six liars could make 24 s. From the same moment it keeps n - q + 1 polls open.
 
 **Cost.** A reader that waits for a late result holds eight connections. So does one that waits through bidding and has never read the auction.
 
-**Test.** `ReaderTest.aReaderWhoseResultIsLateWaitsOnMoreValidatorsThanMayFail`.
+**Test.** `ReaderTest.aReaderWhoseResultIsLateWaitsOnMoreValidatorsThanMayFail`, and its like in `web/test/vectors.test.ts`.

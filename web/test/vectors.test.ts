@@ -148,6 +148,26 @@ test("the wait for a result outlasts an outage, and ends when a quorum does not 
   await assert.rejects(answering(0, 503, 404).result(auction), /status 404/);
 });
 
+test("a reader whose result is late waits on more validators than may fail", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"] });
+  const polls: number[] = [];
+  let open = 0;
+  const client = new gavel.Client(cluster, () => async (_, path) => {
+    if (!path.includes("/result")) {
+      throw new gavel.Unsent("it is down");
+    }
+    const turn = polls.push(++open);
+    await new Promise((resume) => setImmediate(resume));
+    t.mock.timers.tick(13_000);
+    open--;
+    const notYet = { status: 204, body: new Uint8Array() };
+    return turn === 1 ? notYet : { status: 404, body: new TextEncoder().encode("{}") };
+  });
+  await assert.rejects(client.result(auction));
+  assert.equal(polls[0], 1);
+  assert.equal(Math.max(...polls), cluster.members.length - cluster.quorum + 1);
+});
+
 test("no number of validators can answer with another auction", async () => {
   const listing = hexToBytes(vectors.listing);
   const { name, closeNs, lots } = decode(gavel.Listing, listing);

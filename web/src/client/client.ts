@@ -11,6 +11,8 @@ import type { RevealedRow } from "./verify.ts";
 /** How long a read waits before more validators are asked as well. */
 const PATIENCE_MS = 300;
 const POLL_MS = 4_000;
+/** From so long after the close, a reader waits on more validators than may fail. */
+const RESULT_IS_LATE_MS = 12_000;
 /** Few enough that a burst spreads over several batches, and that one question can ask for all their receipts. */
 const REQUEST_ENTRIES = 256;
 
@@ -19,6 +21,8 @@ export class Client {
   private readonly rota: Rota;
   /** What `place` was given in this turn of the event loop, by auction and shard. */
   private readonly queued = new Map<string, Parcel[]>();
+  /** The auction that was last read. */
+  private latest: AuctionInfo | undefined;
 
   constructor(
     private readonly cluster: Cluster,
@@ -42,6 +46,7 @@ export class Client {
     if (listed.name !== found.name || listed.closeNs !== found.closeNs) {
       throw new Error(`${this.cluster.overlap} validators gave a false name or close for auction ${found.id}`);
     }
+    this.latest = found;
     return found;
   }
 
@@ -89,8 +94,11 @@ export class Client {
   }
 
   private async until<T>(auction: Hex, ask: (validator: Validator) => Promise<T | undefined>): Promise<T> {
+    const closeMs = this.latest?.id === auction ? Number(this.latest.closeNs / 1_000_000n) : Date.now();
+    const { members, quorum } = this.cluster;
+    const atOnce = () => (Date.now() < closeMs + RESULT_IS_LATE_MS ? 1 : members.length - quorum + 1);
     for (;;) {
-      const answer = await this.first(ask, POLL_MS + PATIENCE_MS).catch((failure: AggregateError) => {
+      const answer = await this.first(ask, POLL_MS + PATIENCE_MS, atOnce).catch((failure: AggregateError) => {
         // Fewer may all be behind the listing, while the rest are down.
         const lasting = failure.errors.filter((error) => error instanceof Rejected || error instanceof Invalid);
         if (lasting.length >= this.cluster.quorum) {
@@ -122,7 +130,7 @@ export class Client {
    * The first answer. Each validator is asked once: the next when one has no answer, and twice as many more when they
    * are slow. It throws if all fail.
    */
-  private first<T>(ask: (validator: Validator) => Promise<T | undefined>, patienceMs = PATIENCE_MS) {
+  private first<T>(ask: (validator: Validator) => Promise<T | undefined>, patienceMs = PATIENCE_MS, atOnce = () => 1) {
     return new Promise<T | undefined>((resolve, reject) => {
       const unasked = this.rota.validators;
       const errors: unknown[] = [];
@@ -144,7 +152,7 @@ export class Client {
       };
       const askMore = (count: number) => {
         clearTimeout(timer);
-        for (const validator of unasked.splice(0, count)) {
+        for (const validator of unasked.splice(0, Math.max(count, atOnce() - flying.size))) {
           flying.add(validator);
           ask(validator).then(
             (answer) => heard(validator, answer),
