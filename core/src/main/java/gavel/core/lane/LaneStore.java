@@ -39,6 +39,12 @@ public record LaneStore(Store store, Digest auction) {
         }
     }
 
+    /** Every signature is good in a lane's firm batches up to this number. */
+    public record WellSigned(LaneId lane, int number) {}
+
+    public record Findings(List<WellSigned> lanes) {}
+
+    private static final Table<Findings> FINDINGS = new Table<>("well-signed", Findings.class);
     private static final Table<Batch> BATCHES = new Table<>("batch-2", Batch.class);
     private static final Table<Page> PAGES = new Table<>("certificates", Page.class);
 
@@ -96,6 +102,14 @@ public record LaneStore(Store store, Digest auction) {
 
     void put(Page page) {
         PAGES.put(store, page, auction, (int) (page.sequence() % Page.RING));
+    }
+
+    void put(Findings findings) {
+        FINDINGS.put(store, findings, auction);
+    }
+
+    List<WellSigned> wellSigned() {
+        return FINDINGS.get(store, auction).map(Findings::lanes).orElse(List.of());
     }
 
     /** Oldest first. */

@@ -17,6 +17,8 @@ import java.util.TreeMap;
  * Who has found every signature good, up to which firm batch of each lane. The word of 2q - n validators includes an
  * honest one's and stands in for a check. So a process that is catching up checks next to none, and in a rush each lane
  * is left to 2q - n validators. A lane with a bad signature gets no further word, and everyone checks the rest of it.
+ *
+ * <p>A process stores its own word, since after a restart of all there would be nobody left to vouch.
  */
 final class Vouchers {
 
@@ -34,14 +36,22 @@ final class Vouchers {
         /** By validator. This one's own counts what it has checked and what it has taken on others' word. */
         final int[] heights = new int[self.cluster().size() + 1];
 
+        /** This validator's own word in an earlier boot. */
+        int stored;
+
         int trusted;
         int awaited;
         long awaitedSinceNs;
         long distrustedUntilNs = nowNs();
+
+        int own() {
+            return Math.max(stored, heights[self.validator()]);
+        }
     }
 
     private final Self self;
     private final Replica replica;
+    private final LaneStore disk;
     private final Map<LaneId, Word> words = new TreeMap<>();
     private int untoldEntries;
     private long toldNs;
@@ -53,6 +63,8 @@ final class Vouchers {
         this.replica = replica;
         this.toldNs = nowNs() - RUSH_PERIOD_NS;
         this.askedNs = nowNs() - ASK_PERIOD_NS;
+        this.disk = new LaneStore(self.store(), replica.auction());
+        disk.wellSigned().forEach(found -> of(found.lane()).stored = found.number());
     }
 
     void onVouch(int sender, LaneMessage.Vouch vouch) {
@@ -72,7 +84,7 @@ final class Vouchers {
 
     /** Whether this firm batch needs no check. */
     boolean cover(LaneId lane, int number) {
-        return number <= of(lane).trusted;
+        return number <= Math.max(of(lane).trusted, of(lane).stored);
     }
 
     /** Whether this firm batch, the lane's first that is not yet being checked, is better left to others for now. */
@@ -114,6 +126,10 @@ final class Vouchers {
             toldNs = nowNs;
             self.host().mark(Mark.GAVE_WORD);
             self.broadcast(message(false));
+            disk.put(new LaneStore.Findings(words.entrySet().stream()
+                    .map(lane -> new LaneStore.WellSigned(
+                            lane.getKey(), lane.getValue().own()))
+                    .toList()));
         }
     }
 
@@ -139,7 +155,8 @@ final class Vouchers {
 
     private LaneMessage.Vouch message(boolean behind) {
         List<LaneMessage.Height> heights = words.entrySet().stream()
-                .map(lane -> new LaneMessage.Height(lane.getKey(), lane.getValue().heights[self.validator()]))
+                .map(lane ->
+                        new LaneMessage.Height(lane.getKey(), lane.getValue().own()))
                 .toList();
         return new LaneMessage.Vouch(replica.auction(), heights, behind);
     }

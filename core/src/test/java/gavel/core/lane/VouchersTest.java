@@ -10,6 +10,7 @@ import static gavel.core.lane.Batches.stamp;
 import static gavel.core.lane.Batches.times;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -49,6 +50,23 @@ class VouchersTest {
         bench.hear(3, new LaneMessage.Vouch(AUCTION, List.of(), true));
         assertThat(bench.host.take(LaneMessage.Vouch.class))
                 .containsExactly(new LaneMessage.Vouch(AUCTION, List.of(new LaneMessage.Height(LANE, 1)), false));
+    }
+
+    @Test
+    void afterARestartItChecksOnlyWhatItHadNotFoundGood() {
+        append(times(Threshold.WORTH_VOUCHING.standard(), forged(bid(1))));
+        vouch(2, 1);
+        vouch(3, 1);
+        append(forged(bid(1)));
+        checked();
+        // Its word goes with a tick.
+        append(Entries.NONE);
+
+        Bench restarted = bench.restarted();
+        restarted.run(500);
+        assertThat(restarted.lanes.firm().firm(LANE))
+                .extracting(CheckedBatch::allWellSigned)
+                .startsWith(true, false);
     }
 
     @Test
