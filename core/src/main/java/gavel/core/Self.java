@@ -30,7 +30,8 @@ public final class Self {
     private final CloseTimes closeTimes;
     private Boots boots;
     private boolean active;
-    private volatile long unackedNs;
+    private long unackedNs;
+    private volatile long receiptsTakeNs;
 
     public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
         this.cluster = cluster;
@@ -46,9 +47,9 @@ public final class Self {
         this.boots = Boots.none(cluster.size());
     }
 
-    /** How long the oldest batch of its own lane had waited for its receipts at the last look. For any thread. */
-    public long unackedNs() {
-        return unackedNs;
+    /** About how long a batch of its own lane now waits for its receipts. For any thread. */
+    public long receiptsTakeNs() {
+        return receiptsTakeNs;
     }
 
     /**
@@ -60,8 +61,13 @@ public final class Self {
         return unackedNs > STRAINED_NS || (unackedNs > 0 && liveness.heardWithin(STRAINED_NS / 2) <= fewLeft);
     }
 
+    /** How long the oldest batch of its own lane has waited for its receipts. */
     public void unackedFor(long ns) {
         unackedNs = ns;
+    }
+
+    public void receiptsTake(long ns) {
+        receiptsTakeNs = ns;
     }
 
     public Cluster cluster() {

@@ -199,7 +199,7 @@ public final class Validator {
 
     /** About how long a batch now takes to get its receipts. For any thread. */
     public long receiptsTakeNs() {
-        return self.unackedNs();
+        return self.receiptsTakeNs();
     }
 
     /** Takes a client's entries, and replies once each has a receipt or will not get one here soon. */

@@ -112,6 +112,7 @@ final class Receipts {
     private final Deque<Wait> ownWaits = new ArrayDeque<>();
     private final RunningMedian ownWaitNs = new RunningMedian();
     private long ownReceiptNs;
+    private long ownTookNs;
     private long syncNs;
     private OptionalLong endedNs = OptionalLong.empty();
     private boolean looking;
@@ -319,7 +320,8 @@ final class Receipts {
         }
         if (own != null) {
             ownReceiptNs = self.host().monotonicNs();
-            ownWaitNs.add(ownReceiptNs - wait.sinceNs);
+            ownTookNs = ownReceiptNs - wait.sinceNs;
+            ownWaitNs.add(ownTookNs);
             own.onReceipt().run();
             // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between
             // stamps.
@@ -372,8 +374,12 @@ final class Receipts {
         if (!unacked.isEmpty()) {
             self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));
         }
-        self.unackedFor(endedNs.isEmpty() ? ownAgeNs() : 0);
-        looking = !waits.isEmpty();
+        long oldestNs = endedNs.isEmpty() ? ownAgeNs() : 0;
+        self.unackedFor(oldestNs);
+        // A lane that has turned clients away is soon empty, and no quicker for that.
+        long latestNs = endedNs.isEmpty() && nowNs - ownReceiptNs < Math.min(ownTookNs, STALLED_NS) ? ownTookNs : 0;
+        self.receiptsTake(Math.max(oldestNs, latestNs));
+        looking = !waits.isEmpty() || latestNs > 0;
         return looking;
     }
 

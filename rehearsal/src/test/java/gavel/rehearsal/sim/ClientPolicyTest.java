@@ -108,7 +108,7 @@ class ClientPolicyTest {
     void aClientWhoseConnectionsAllLeadToFullValidatorsFindsAnother() {
         Rush rush = run(-6_000, it -> it.full.addAll(it.machines.subList(0, 7)));
 
-        assertThat(rush.waitMs(1, -6_000, END_MS)).isLessThan(2_000);
+        assertThat(rush.waitMs(1, -6_000, END_MS)).isLessThan(400);
     }
 
     @Test
@@ -116,7 +116,7 @@ class ClientPolicyTest {
         Rush rush = run(-1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
 
         assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(300);
-        assertThat(rush.takenForEachBid()).isLessThan(1.3);
+        assertThat(rush.takenForEachBid()).isLessThan(1.1);
     }
 
     @Test
