@@ -23,6 +23,8 @@ final class UncountedEntries {
 
     /** @param countedNs every firm batch with an earlier stamp is in the book */
     void advance(long countedNs, long nowNs) {
+        // The clock may have been set back.
+        recentSinceNs = Math.min(recentSinceNs, nowNs);
         if (Math.min(countedNs, nowNs) - recentSinceNs > UNTIL_FIRM_NS) {
             earlier = recent;
             recent = new HashMap<>();

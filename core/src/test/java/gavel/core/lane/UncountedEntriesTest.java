@@ -3,8 +3,10 @@ package gavel.core.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncountedEntriesTest {
     private static final int VALIDATORS = 21;
@@ -29,5 +31,31 @@ class UncountedEntriesTest {
             admittedBy[step] = admitted;
         }
         assertThat(VALIDATORS * admitted - Limits.ENTRIES_PER_ACCOUNT).isBetween(0, VALIDATORS - 1);
+    }
+
+    @Test
+    void aClockThatIsSetBackDoesNotHoldAnAccountToWhatItHasJustSent() {
+        UncountedEntries uncounted = new UncountedEntries(VALIDATORS);
+        uncounted.advance(Long.MAX_VALUE, 10_000 * STEP_NS);
+        uncounted.add(0);
+        assertThat(uncounted.allowsMore(0, 1)).isFalse();
+
+        for (int step = 0; step < 20; step++) {
+            uncounted.advance(Long.MAX_VALUE, step * STEP_NS);
+        }
+        assertThat(uncounted.allowsMore(0, 1)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a validator whose count lags lets an account pass its limit by that validator's part",
+            withExceptions = AssertionError.class)
+    void aValidatorThatHasCountedNothingAddsNothingToAnAccountThatTheOthersHaveFilled() {
+        UncountedEntries lagging = new UncountedEntries(VALIDATORS);
+        int admitted = 0;
+        for (; lagging.allowsMore(0, Limits.ENTRIES_PER_ACCOUNT - admitted); admitted++) {
+            lagging.add(0);
+        }
+        assertThat(admitted).isLessThan(VALIDATORS);
     }
 }
