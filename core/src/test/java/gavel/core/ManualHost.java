@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -14,6 +15,7 @@ public final class ManualHost extends VirtualHost {
 
     public final List<Sent> sent = new ArrayList<>();
     public boolean diskStalled;
+    public long bytesScanned;
 
     /** Other jobs never end, as behind a long backlog. */
     public boolean onlyUrgentWork;
@@ -80,6 +82,11 @@ public final class ManualHost extends VirtualHost {
         if (priority == Priority.URGENT || !onlyUrgentWork) {
             after(Duration.ZERO, () -> then.accept(job.get()));
         }
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        super.scan(prefix, visitor.andThen((_, value) -> bytesScanned += value.length));
     }
 
     @Override

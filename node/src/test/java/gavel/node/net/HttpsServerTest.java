@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class HttpsServerTest {
@@ -49,6 +50,7 @@ class HttpsServerTest {
     private final Vertx vertx = Vertx.vertx();
     private final AtomicInteger arrived = new AtomicInteger();
     private final Set<HttpClientConnection> closed = ConcurrentHashMap.newKeySet();
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private Site site;
     private HttpsServer server;
     private HttpClientAgent agent;
@@ -61,6 +63,7 @@ class HttpsServerTest {
         server.listen(
                 router -> router.route().handler(http -> {
                     arrived.incrementAndGet();
+                    threads.add(Thread.currentThread());
                     if (http.request().path().equals("/refused")) {
                         http.response().setStatusCode(404).end();
                     } else if (http.request().path().equals("/prove")) {
@@ -153,6 +156,25 @@ class HttpsServerTest {
         assertThat(finish(request(account, HttpMethod.GET, "/busy?times=100"))).isEqualTo(503);
         assertThat(finish(request(account, HttpMethod.GET, "/refused"))).isEqualTo(404);
         assertThat(arrived).hasValue(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an account that speaks HTTP shares its thread with strangers, who can keep it busy",
+            withExceptions = AssertionError.class)
+    void anAccountIsServedByAThreadThatServesNoStranger() {
+        for (int i = 0; i < Runtime.getRuntime().availableProcessors(); i++) {
+            HttpClientConnection stranger = connect();
+            finish(request(stranger, HttpMethod.GET, "/refused"));
+            stranger.close().await();
+        }
+        Set<Thread> ofStrangers = Set.copyOf(threads);
+        HttpClientConnection account = connect();
+        finish(request(account, HttpMethod.GET, "/prove"));
+        threads.clear();
+
+        finish(request(account, HttpMethod.POST, "/refused"));
+        assertThat(threads).doesNotContainAnyElementsOf(ofStrangers);
     }
 
     @Test

@@ -1,0 +1,49 @@
+package gavel.core.lane;
+
+import static gavel.core.lane.Batches.CLOSE_MS;
+import static gavel.core.lane.Batches.after;
+import static gavel.core.lane.Batches.bid;
+import static gavel.core.lane.Batches.first;
+import static gavel.core.lane.Batches.times;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Batch;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What still stands between a bid and the close, and between the close and the result. */
+class LastMomentsTest {
+    private final Bench bench = new Bench();
+
+    @Test
+    @ExpectedToFail(
+            value = "a bid needs a round of votes before the close, so one that comes in the last moments is missed",
+            withExceptions = AssertionError.class)
+    void aValidatorVotesForABidThatReachedItBeforeTheClose() {
+        bench.runUntil(CLOSE_MS - 5);
+        bench.send(1, bid(1));
+        assertThat(bench.run(500)).contains("vote 1.1#1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a validator that has missed the rush must fetch all of a lane before it votes there",
+            withExceptions = AssertionError.class)
+    void aValidatorThatReturnsVotesForANewBatchAtOnce() {
+        Batch missed = first(bid(1));
+        bench.certify(missed, 5);
+        assertThat(bench.propose(after(missed, bid(2)))).contains("vote 2.1#2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a process reads every stored entry before it does anything else, so a start takes longer the fuller the shard",
+            withExceptions = AssertionError.class)
+    void aStartDoesNotWaitForTheStoredEntriesToBeRead() {
+        Entries stored = times(1_000, bid(1));
+        bench.makeFirm(first(stored), 5);
+        assertThat(bench.restarted().host.bytesScanned).isLessThan(stored.bytes().length);
+    }
+}
