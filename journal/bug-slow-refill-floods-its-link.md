@@ -12,7 +12,9 @@ nobody else is asked for twice the delay that 2q-n links show. One of those is h
 **Considered and dropped.** A higher cap on the wait lets liars stretch it by answering just in time, and is blind until the first reply. Smaller replies stop at one batch, which may have 667 kB.
 The first version kept one ping for each peer, missed a second question to it, and carried 28% too much.
 
+**What is left.** A 12 MB auction now refills over 600 kB/s in 58 s and 32 MB. With a 6 MB auction, a slow link carried 16 MB and a fast one 9 MB, so some copies
+are still fetched. A lone question goes to 2q-n peers before the delay is believed, which may be why.
+
 **Cost.** Two small messages for each slow reply. A mute liar that also withholds its echo holds a question for longer, but only while honest links are that far behind.
 
 **Test.** `SlowRefillTest.aRefillTakesAboutAsLongAsItsBytesDo` and `aPeerThatAnswersNothingCostsOnlyAShortWait`.
-The script ran at 400 kB/s and not 600, since its set-up placed fewer bids on that day's code.

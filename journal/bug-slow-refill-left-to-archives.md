@@ -13,4 +13,3 @@ archived it. The rows follow the same rule. While a living peer may have it, the
 **Cost.** If over n-q peers are silent, a new disk stays unready where it used to give up. A liar that claims an auction and gives nothing delays the giving up by 5 minutes.
 
 **Test.** `SlowRefillTest`, and `RefillTest`, whose peers that have not archived now say so, and which also checks that their silence is not enough.
-The script ran at 400 kB/s and not 600, since its set-up placed fewer bids on that day's code.
