@@ -20,6 +20,9 @@ The first guess for the 270 bytes of `long[]` for each bid and lot was decoded p
 
 A replacement of a missing bid then still took 770 bytes. So a chunk now lets go of its checked ciphertexts once it is combined, which saves 88.
 
+With 2,800 MiB, 3.49 million such replacements then left at most 2,390 MiB live in the opening. The standard day's 1.5 million bids, sent steadily over 240 s to
+four such validators, missed none.
+
 **Cost.** A witness reads its chunks' bodies from the entries again after the unlock, as a third of the validators already did. An auction that does not close next has no chunks made ready.
 
 **Tests.** `RegisterSizeTest`, `SmallHeapTest.lotsCountAgainstItsLimit` and `HeapShareTest`.

@@ -12,6 +12,8 @@ The rehearsal's new lie `hoard` shows the first on real processes. Four validato
 fix, one report had 4,996 points and there was no result. Three earlier tries did not get that far: the liar began too late to hear the listing, and
 then spent its allowance on certificates that needed no record.
 
+With the fix that day has its result after 2.4 s. The oversized messages were shown only in memory.
+
 **Cause.** `Proposer.recordForPeer` had no limit. `Replica` stopped pruning at the seal. `Repair` and `Recovery` put all that they had in one message.
 
 **Fix.**
