@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -45,5 +46,42 @@ class LastMomentsTest {
         Entries stored = times(1_000, bid(1));
         bench.makeFirm(first(stored), 5);
         assertThat(bench.restarted().host.bytesScanned).isLessThan(stored.bytes().length);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a validator does not know a bid's age, so one that it has turned away has lost its place to other clients",
+            withExceptions = AssertionError.class)
+    void aBidThatWasTurnedAwayGoesAheadOfAnotherClientsLaterOne() {
+        Entries opener = bid(1);
+        Entries old = bid(2);
+        Entries later = bid(3);
+        bench.submit(opener);
+        bench.run(1_000);
+        bench.send(2, old);
+        bench.runWithPeers(300);
+
+        bench.send(3, later);
+        bench.runWithPeers(100);
+        bench.send(2, old);
+        bench.runWithPeers(300);
+        assertThat(bench.ownEntries()).isEqualTo(Entries.concat(List.of(opener, old, later)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "if the quorum is lost at the close, a client is sent away after 8 s, and may have its receipt only with the result",
+            withExceptions = AssertionError.class)
+    void aClientWaitsForItsReceiptUntilTheQuorumReturns() {
+        bench.runUntil(CLOSE_MS - 100);
+        Reply reply = bench.send(1, bid(1));
+        bench.run(Bench.TICK_MS);
+        bench.certify(bench.ownBatches().getFirst(), bench.nowMs());
+        bench.inEarshot = List.of();
+
+        bench.run(10_000);
+        assertThat(reply.words()).doesNotContain("pending");
     }
 }
