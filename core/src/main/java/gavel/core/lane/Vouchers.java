@@ -54,6 +54,7 @@ final class Vouchers {
     private final LaneStore disk;
     private final Map<LaneId, Word> words = new TreeMap<>();
     private int untoldEntries;
+    private int unstoredEntries;
     private long toldNs;
     private long periodNs = Long.MAX_VALUE;
     private long askedNs;
@@ -114,6 +115,14 @@ final class Vouchers {
         if (heights[self.validator()] == header.number() - 1 && checked.allWellSigned()) {
             heights[self.validator()]++;
             untoldEntries += checked.batch().entries().count();
+            unstoredEntries += checked.batch().entries().count();
+        }
+        if (unstoredEntries >= self.host().threshold(Threshold.WORTH_VOUCHING)) {
+            unstoredEntries = 0;
+            disk.put(new LaneStore.Findings(words.entrySet().stream()
+                    .map(lane -> new LaneStore.WellSigned(
+                            lane.getKey(), lane.getValue().own()))
+                    .toList()));
         }
     }
 
@@ -126,10 +135,6 @@ final class Vouchers {
             toldNs = nowNs;
             self.host().mark(Mark.GAVE_WORD);
             self.broadcast(message(false));
-            disk.put(new LaneStore.Findings(words.entrySet().stream()
-                    .map(lane -> new LaneStore.WellSigned(
-                            lane.getKey(), lane.getValue().own()))
-                    .toList()));
         }
     }
 

@@ -59,8 +59,6 @@ class VouchersTest {
         vouch(3, 1);
         append(forged(bid(1)));
         checked();
-        // Its word goes with a tick.
-        append(Entries.NONE);
 
         Bench restarted = bench.restarted();
         restarted.run(500);
