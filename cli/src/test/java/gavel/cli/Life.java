@@ -285,9 +285,11 @@ final class Life {
             story.add("    " + e.getMessage());
             return;
         }
+        book.read(client, folder, auctions.get(auction));
         if (!bids.hasUnfinished()) {
             Map.copyOf(inDoubt).forEach((lot, euros) -> {
-                if (auctionName(lot).equals(auction)) {
+                // A replacement does not bring a withdrawn bid back beside another.
+                if (auctionName(lot).equals(auction) && onLot(lot).size() < 2) {
                     believe(lot, euros);
                 }
             });

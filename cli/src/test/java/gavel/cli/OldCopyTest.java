@@ -14,7 +14,10 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +155,23 @@ class OldCopyTest extends Market {
     }
 
     @Test
+    void aReplacementDoesNotBringAWithdrawnBidBackBesideTheOtherCopysNewOne() throws Exception {
+        Path old = behind("back", "bid withdraw north", "bid place north 150");
+        String slot = withBids(old, Bids::stored).getFirst().slot().toString();
+        // The replacement stays level with the withdrawal, which was stamped first and so stands.
+        for (String which : List.of("north", slot)) {
+            Path copy = copy(old);
+            assertThat(run("bid replace %s 190 --account %s", which, copy).exit())
+                    .isEqualTo(Exit.FAILED.code());
+            resendAll(copy);
+            assertThat(latest(copy)).containsExactlyInAnyOrder(Set.of("", "190.00"), Set.of("150.00"));
+        }
+        weather.withoutQuorum(() -> run("bid replace north 190 --account %s", old));
+        resendAll(old);
+        assertThat(latest(old)).containsExactlyInAnyOrder(Set.of("", "190.00"), Set.of("150.00"));
+    }
+
+    @Test
     void aCopyFromBeforeANewKeyChangesItsBidsAndOwnsUpToLaterAuctions() throws IOException {
         Path old = behind("rekeyed");
         ok("exchange change-key rekeyed %s", json("account new-key").path("key").asText());
@@ -268,14 +288,23 @@ class OldCopyTest extends Market {
 
     /** The amounts that may stand by the validators' entries, sealed in the newest folder or in this copy. */
     private List<String> standing(Path other) {
+        return latest(other).stream()
+                .flatMap(Set::stream)
+                .filter(euros -> !"".equals(euros))
+                .toList();
+    }
+
+    /** The same for each bid's highest revision, with a blank for a withdrawal. */
+    private List<Set<String>> latest(Path other) {
         return withCluster(client -> {
             OpenBook book = new OpenBook(name);
             book.read(client, folder.resolve(name), auction());
             book.read(client, other, auction());
             return book.latest(client, auction()).stream()
-                    .flatMap(List::stream)
-                    .map(OpenBook.Entry::euros)
-                    .filter(euros -> !"".equals(euros))
+                    .map(bid -> bid.stream()
+                            .map(OpenBook.Entry::euros)
+                            .filter(Objects::nonNull)
+                            .collect(Collectors.toSet()))
                     .toList();
         });
     }

@@ -307,7 +307,7 @@ public final class BidStore {
         return confirmed;
     }
 
-    /** For a change that the trader has since overridden from another copy. */
+    /** For a change that must not be sealed again, as when the trader has since overridden it from another copy. */
     void giveUp(Sealed change) {
         add(new Checked(change.slot()));
     }

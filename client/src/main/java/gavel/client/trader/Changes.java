@@ -119,9 +119,10 @@ record Changes(
             List<Optional<Receipt>> receipts = store.families().of(change).rivals(change).stream()
                     .map(store::receipt)
                     .toList();
-            if (receipts.stream()
-                    .flatMap(Optional::stream)
-                    .anyMatch(it -> it.rank().stampNs() > givenNs + aheadNs)) {
+            if ((!change.isWithdrawal() && revisions.wouldDouble(change))
+                    || receipts.stream()
+                            .flatMap(Optional::stream)
+                            .anyMatch(it -> it.rank().stampNs() > givenNs + aheadNs)) {
                 store.giveUp(change);
             } else if (receipts.stream().allMatch(Optional::isPresent)) {
                 latest.add(new Target(change, givenNs));
@@ -191,11 +192,28 @@ record Changes(
                 AuctionStage.requireOpen(stage.update());
             }
             List<Sealed> sent = ready.entries();
-            if (store.locked(() -> isFinished(names, sent, changes))) {
-                return new Made(changes, ready.steps(), outcome);
+            try {
+                if (store.locked(() -> isFinished(names, sent, changes))) {
+                    return new Made(changes, ready.steps(), outcome);
+                }
+                ready = afterSending(storing);
+            } catch (ClusterException e) {
+                if (e.isRefusal()) {
+                    giveUpPrices(changes);
+                }
+                throw e;
             }
-            ready = afterSending(storing);
         }
+    }
+
+    /** The trader is told that the command failed, so nothing may finish its replacements unasked. */
+    private void giveUpPrices(List<Sealed> changes) {
+        var _ = store.locked(() -> {
+            changes.stream()
+                    .filter(change -> store.isOwnBid(change) && revisions.fallsShort(change))
+                    .forEach(store::giveUp);
+            return changes;
+        });
     }
 
     private boolean isFinished(List<BidName> names, List<Sealed> sent, List<Sealed> changes) {

@@ -207,6 +207,13 @@ final class Family {
                         .isPresent();
     }
 
+    /** Whether another copy's last change is a withdrawal, which nothing from this folder overrides. */
+    boolean isWithdrawnElsewhere() {
+        return last(entry -> store.isFound(entry) || rivals(entry).isEmpty())
+                .filter(entry -> store.isFound(entry) && entry.isWithdrawal())
+                .isPresent();
+    }
+
     Stream<Sealed> ownBids() {
         return members().stream().filter(store::isOwnBid);
     }

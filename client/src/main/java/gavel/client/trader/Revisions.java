@@ -38,7 +38,7 @@ record Revisions(BidStore store) {
             Sealed last = family.last();
             if (isOvertaken(bids.get(i))) {
                 steps.add(new Sealing.Overtaken(family.lastGiven().orElseThrow()));
-            } else if (family.isWithdrawn()) {
+            } else if (family.isWithdrawn() || wouldDouble(old)) {
                 mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
             } else if (isOutdated(family, repricing)) {
                 mistakes.add(
@@ -124,6 +124,16 @@ record Revisions(BidStore store) {
         Family family = store.families().of(change);
         return !family.isFollowedHere(change)
                 && (!family.prevails(change) || family.sidelines().stream().anyMatch(entry -> !isWithdrawal(entry)));
+    }
+
+    /** Whether replacing this bid would bring it back after another copy withdrew it, beside one that stands on its lot. */
+    boolean wouldDouble(Sealed bid) {
+        Families families = store.families();
+        Family family = families.of(bid);
+        return store.foundCount() > 0
+                && family.isWithdrawnElsewhere()
+                && families.onLot(bid.wish().lot()).stream()
+                        .anyMatch(other -> !families.of(other).equals(family) && families.stands(other));
     }
 
     /** Another copy's withdrawal is relied on only with its receipt. */
