@@ -107,10 +107,12 @@ class ReleasesTest {
             assertThat(admin.ok("auction results --csv --auction " + auction + CLUSTER))
                     .contains("north,sold,anna,150.25,100.00,3,");
             // Only one validator has monday's bids, so no quorum can say that the folder lacks none.
+            // From 3.0.0 on, the folder has a note that one said so before they were archived.
+            boolean uncompared = auction.equals("monday") && release.matches("[12]\\..*");
             Administrator.Ran list = admin.gavel("bid list --auction " + auction + ANNA);
             assertThat(list.text()).contains("won", "withdrawn");
-            assertThat(list.notes().contains("archived")).isEqualTo(auction.equals("monday"));
-            assertThat(list.exit()).isEqualTo(auction.equals("monday") ? 1 : 0);
+            assertThat(list.notes().contains("archived")).isEqualTo(uncompared);
+            assertThat(list.exit()).isEqualTo(uncompared ? 1 : 0);
             admin.ok("audit export " + auction + " --out @" + auction + EXCHANGE);
             assertThat(admin.ok("audit @" + auction + " --chain @audits.json" + CLUSTER))
                     .contains("10 entries")
