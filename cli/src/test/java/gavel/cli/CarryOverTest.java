@@ -112,6 +112,19 @@ class CarryOverTest extends Market {
         assertThat(json("bid list").findValuesAsText("amount")).containsExactly("90.00", "180.00");
     }
 
+    @Test
+    void aListingFromBeforeANewFoldersKeyStopsNothing() throws IOException {
+        bidOnTwo("lost");
+        Path fresh = folder.resolve("fresh");
+        ok(
+                "exchange change-key lost %s",
+                json("account create lost --dir %s", fresh).path("key").asText());
+        postpone(THREE);
+        ok("bid send %s --account %s", bids, fresh);
+        postpone(THREE);
+        assertThat(ok("bid again --account %s", fresh)).contains("2 acknowledged");
+    }
+
     private void bidOnTwo(String account) throws IOException {
         enrol(account);
         ok("exchange list %s --name %s --close +1h", file("lots", THREE), name);

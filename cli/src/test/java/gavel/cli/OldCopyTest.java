@@ -81,6 +81,16 @@ class OldCopyTest extends Market {
     }
 
     @Test
+    void aReplacementThatMayYetBeMadeToStandIsNotListedAsOverridden() throws Exception {
+        Path old = behind("listed", "bid replace north 150", "bid withdraw north");
+        weather.withoutQuorum(() -> run("bid replace north 90 --account %s", old));
+        List<String> states = onceCurrent(
+                () -> json("bid list --account %s", old).findValuesAsText("state"),
+                seen -> seen.getFirst().equals("unconfirmed"));
+        assertThat(states.get(1)).isEqualTo("unconfirmed");
+    }
+
+    @Test
     void soDoesGivingTheOldBidAgain() throws Exception {
         Path old = behind("finished", "bid replace north 150", "bid replace north 190");
         weather.withoutQuorum(() -> run("bid replace north 90 --account %s", old));

@@ -274,9 +274,14 @@ final class Postponement {
     /** Another copy of the folder may have changed a bid in any of them, or be the only one that bid there. */
     private List<Bids> compared(List<AuctionInfo> run, boolean force) {
         List<Bids> listings = run.stream().map(trader::bids).toList();
+        // Those before the folder's first bid decide nothing of its bids, and may take a key that it never had.
+        int first = IntStream.range(0, listings.size())
+                .filter(i -> !listings.get(i).stored().isEmpty())
+                .findFirst()
+                .orElse(0);
         for (Bids listing : listings) {
             Comparisons.Outcome outcome = listing.comparisons().now();
-            if (!force && !outcome.isWhole()) {
+            if (!force && !outcome.isWhole() && !(outcome.isRefused() && listings.indexOf(listing) < first)) {
                 throw new ClusterException(
                         outcome.isRefused(),
                         "%s: for the cancelled auction, %s (force it if you mean it)"

@@ -18,7 +18,27 @@ record Views(BidStore store, AuctionStage stage) {
     }
 
     OwnBid of(Sealed bid) {
-        return store.locked(() -> OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED));
+        return store.locked(() -> {
+            OwnBid view = OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED);
+            return stage.lastHeard().stage() == Stage.OPEN && mayBeSealedAgain(bid)
+                    ? view.as(OwnBid.State.UNCONFIRMED)
+                    : view;
+        });
+    }
+
+    /** Another copy's earlier change overrides it for now, but {@link Changes#overrule} may yet make its amount stand. */
+    private boolean mayBeSealedAgain(Sealed bid) {
+        if (store.foundCount() == 0
+                || !store.isUnchecked(bid)
+                || store.verdict(bid).isPresent()) {
+            return false;
+        }
+        Family family = store.families().of(bid);
+        long givenNs = store.givenNs(bid).orElseThrow();
+        return !family.isFollowedHere(bid)
+                && family.rivals(bid).stream()
+                        .flatMap(rival -> store.receipt(rival).stream())
+                        .noneMatch(receipt -> receipt.rank().stampNs() > givenNs);
     }
 
     /** A replacement that was never sealed, because {@code later} was stored first. */
