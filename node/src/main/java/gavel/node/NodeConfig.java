@@ -40,13 +40,19 @@ public record NodeConfig(
         this(cluster, keys, data, shard, Optional.empty(), Optional.empty());
     }
 
-    /** Reads a config file, whose relative paths start from its own folder. */
+    /** Reads a config file for a command that uses the data folder, and refuses keys that are inside it. */
     public static NodeConfig read(Path file) {
+        NodeConfig config = readUnchecked(file);
+        requireApart(config.keys, config.data);
+        return config;
+    }
+
+    /** Does not look at the data folder, whose disk may have failed. Relative paths start from the file's folder. */
+    public static NodeConfig readUnchecked(Path file) {
         NodeConfig config = FORMAT.read(file);
         Path base = DurableFiles.parent(file);
         Path keys = base.resolve(config.keys).normalize();
         Path data = base.resolve(config.data).normalize();
-        requireApart(keys, data);
         return new NodeConfig(
                 base.resolve(config.cluster).normalize(), keys, data, config.shard, config.listen, config.metrics);
     }

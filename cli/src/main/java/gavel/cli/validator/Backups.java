@@ -77,7 +77,7 @@ final class Backups {
 
         @Override
         protected Exit run() throws IOException {
-            KeyFolder keys = KeyFolder.open(config.read().keys());
+            KeyFolder keys = KeyFolder.open(config.readUnchecked().keys());
             KeyBackup.FORMAT.write(out, KeyBackup.of(keys, passphrase.read(true)));
             Moved moved = Moved.of(out, keys);
             print(moved, moved::write);

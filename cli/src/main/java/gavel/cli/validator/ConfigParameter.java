@@ -12,4 +12,8 @@ final class ConfigParameter {
     NodeConfig read() {
         return NodeConfig.read(file);
     }
+
+    NodeConfig readUnchecked() {
+        return NodeConfig.readUnchecked(file);
+    }
 }

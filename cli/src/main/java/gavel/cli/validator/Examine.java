@@ -22,7 +22,7 @@ final class Examine extends Action {
 
     @Override
     protected Exit run() {
-        List<Finding> findings = Doctor.examine(config.read());
+        List<Finding> findings = Doctor.examine(config.readUnchecked());
         boolean healthy = findings.stream().noneMatch(finding -> finding.level() == Finding.Level.FAIL);
         print(
                 new Report(healthy, findings),

@@ -140,6 +140,18 @@ class AdministratorTest {
     }
 
     @Test
+    void keysAreBackedUpWhileTheDataFolderCannotBeLookedAt() throws IOException {
+        Path disk = Files.createDirectory(folder.resolve("disk"));
+        admin.ok("validator init @a --name a --endpoint h:1:2 --data @disk/data");
+        Files.move(disk, folder.resolve("unmounted"));
+        Files.createSymbolicLink(disk, disk);
+        Files.writeString(folder.resolve("phrase"), "long enough to be taken");
+
+        admin.ok("validator backup @a/validator-0.json --out @backup --passphrase-file @phrase");
+        admin.ok("validator restore @backup --keys @restored --passphrase-file @phrase");
+    }
+
+    @Test
     void keysInsideTheDataFolderAreRefusedBeforeAnythingIsWritten() throws IOException {
         Path data = Files.createDirectory(folder.resolve("data"));
         Files.createSymbolicLink(folder.resolve("alias"), data);

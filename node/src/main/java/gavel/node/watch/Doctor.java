@@ -109,6 +109,7 @@ public final class Doctor {
     }
 
     private void checkDisk() throws IOException {
+        NodeConfig.requireApart(config.keys(), config.data());
         if (!Presence.isFolder(config.data())) {
             find("disk", Level.WARN, "%s does not exist; the process will refill it from its peers", config.data());
             return;
