@@ -24,10 +24,12 @@ final class HeapBudget {
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */
     int left() {
+        return leftByBatches() - runs.stream().mapToInt(HeapBudget::lotsWeight).sum();
+    }
+
+    private int leftByBatches() {
         return limit()
-                - runs.stream()
-                        .mapToInt(run -> run.lanes().certifiedWeight() + lotsWeight(run))
-                        .sum();
+                - runs.stream().mapToInt(run -> run.lanes().certifiedWeight()).sum();
     }
 
     private int limit() {
@@ -54,7 +56,9 @@ final class HeapBudget {
 
             @Override
             public boolean isExhausted() {
-                return isSmall() && left() < -Limits.slackIn(self.host().heapBytes());
+                int least = -Limits.slackIn(self.host().heapBytes());
+                // Lots are listed whatever room is left, and must not stop the settlement that would make some.
+                return isSmall() && left() < least && (leftByBatches() < least || !isNeededToOpen(auction));
             }
 
             @Override
@@ -74,6 +78,18 @@ final class HeapBudget {
         return notLater.getMin() == run.auction().listing().closeNs()
                 ? Limits.preparedChunksIn(self.host().heapBytes()) / (int) notLater.getCount()
                 : 0;
+    }
+
+    /** Whether the auction's close has come, and the peers that take part are no quorum. */
+    private boolean isNeededToOpen(Digest auction) {
+        long peers = self.liveness().living().stream()
+                .filter(it -> it != self.validator() && self.liveness().voting(it))
+                .count();
+        return peers < self.cluster().quorum()
+                && runs.stream()
+                        .anyMatch(run -> run.auction().id().equals(auction)
+                                && run.auction().listing().closeNs()
+                                        <= self.host().wallNs());
     }
 
     /** No heap holds more than a full one, so one of those must go on whatever liars have got certified. */

@@ -267,7 +267,17 @@ public final class Validator {
     }
 
     private boolean votes() {
-        return self.active() && !outgrown() && !self.store().isStalled();
+        return works() && !outgrown();
+    }
+
+    /** With all of a cut in memory it helps to open that auction, though it may have no room for another bid. */
+    private boolean opens() {
+        return works()
+                && runs.values().stream().anyMatch(run -> run.lanes().firm().complete());
+    }
+
+    private boolean works() {
+        return self.active() && !self.store().isStalled();
     }
 
     private boolean beat() {
@@ -279,7 +289,7 @@ public final class Validator {
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.congestion().tick();
         retireRuns();
-        self.liveness().beat(votes(), backlogNs, mayRest, self::broadcast);
+        self.liveness().beat(votes() || opens(), backlogNs, mayRest, self::broadcast);
         refill.tick();
         cancelled.tick();
         if (self.active() && !refilled) {

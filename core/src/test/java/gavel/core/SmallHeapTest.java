@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
 class SmallHeapTest {
@@ -124,6 +125,50 @@ class SmallHeapTest {
         assertThat(up.get(SMALL).outgrown()).isFalse();
         list(LIMIT, Duration.ofHours(1));
         assertThat(up.get(SMALL).outgrown()).isTrue();
+    }
+
+    @Test
+    void laterListingsThatFillEveryHeapDoNotStopAnOpening() {
+        shrinkAllHeaps();
+        Digest today = list(1, Duration.ofSeconds(15));
+        bid(today, LIMIT / 4);
+        list(AT_A_PINCH, Duration.ofHours(1));
+        assertThat(up.values()).allMatch(Validator::outgrown);
+
+        agenda.runFor(Duration.ofSeconds(40));
+        assertThat(up.values()).allMatch(it -> it.results().published(today).isPresent());
+        assertThat(up.values()).allMatch(it -> it.voting().isEmpty());
+    }
+
+    @Test
+    void lotsDoNotKeepItFromFetchingAnAuctionThatCannotOpenWithoutIt() {
+        shrinkAllHeaps();
+        Digest today = list(1, Duration.ofSeconds(25));
+        stop();
+        bid(today, LIMIT / 4);
+        list(AT_A_PINCH, Duration.ofHours(1));
+        start(SMALL, hosts.get(SMALL).disk, false);
+        agenda.runFor(Duration.ofSeconds(5));
+        assertThat(held(today)).isLessThan(LIMIT / 8);
+        hosts.get(3).crash();
+        up.remove(3);
+
+        agenda.runFor(Duration.ofSeconds(45));
+        assertThat(up.values()).allMatch(it -> it.results().published(today).isPresent());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a listing is taken whatever room is left, so small heaps can run out of memory",
+            withExceptions = AssertionError.class)
+    void aListingThatFitsNoHeapIsNotTakenIntoMemory() {
+        shrinkAllHeaps();
+        list(2 * AT_A_PINCH, Duration.ofHours(1));
+        assertThat(up.values()).noneMatch(Validator::outgrown);
+    }
+
+    private void shrinkAllHeaps() {
+        hosts.values().forEach(host -> host.heapBytes = HEAP_BYTES);
     }
 
     private int mostHeldDuring(Duration time) {
