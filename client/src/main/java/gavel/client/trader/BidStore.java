@@ -312,6 +312,11 @@ public final class BidStore {
         add(new Checked(change.slot()));
     }
 
+    /** Whether that was done before it had a receipt, and the trader has not asked for it again. */
+    boolean isGivenUp(Sealed change) {
+        return givenNs(change).isPresent() && !isUnchecked(change) && isDoubtful(change);
+    }
+
     /** Takes what validators have beyond an earlier state of this store, and returns those entries that it still lacked. */
     List<Sealed> found(List<Found> entries) {
         List<Found> unknown = entries.stream()

@@ -264,7 +264,7 @@ public final class Bids {
             return;
         }
         Courier.Load load = store.locked(() -> Courier.Load.of(store, unfinished(), comparisons.next()));
-        var _ = courier.deliver(load, () -> false, progress);
+        var _ = courier.deliver(changes.withoutOutdated(load, List.of()), () -> false, progress);
         changes.overrule(store.locked(store::entries), progress);
     }
 

@@ -9,13 +9,15 @@ import gavel.client.trader.Comparisons.Outcome;
 import gavel.client.trader.Revisions.FundsNeeded;
 import gavel.client.trader.Revisions.Target;
 import gavel.client.trader.Sealing.Step;
-import gavel.protocol.lane.Receipt;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -90,6 +92,61 @@ record Changes(
         var _ = change(List.of(), prices, () -> afterSending(() -> replacing(prices, repricings, true)), progress);
     }
 
+    /**
+     * The load without the stored changes that might undo a later one from another copy. That copy never saw them, so its
+     * revision may be the lower. They wait for the load's comparison, and one that has been overridden since is given up.
+     *
+     * @param asked those that the trader has just asked for, which go whatever was done before
+     */
+    Courier.Load withoutOutdated(Courier.Load load, List<Sealed> asked) {
+        Set<Sealed> old = new HashSet<>(load.changes());
+        asked.forEach(old::remove);
+        old.retainAll(new HashSet<>(load.due()));
+        if (old.isEmpty()) {
+            return load;
+        }
+        Set<Sealed> kept = Futures.join(load.compared()).isWhole() ? giveUpOutdated(old) : old;
+        List<Sealed> due =
+                load.due().stream().filter(entry -> !kept.contains(entry)).toList();
+        return new Courier.Load(due, load.held(), load.changes(), load.compared());
+    }
+
+    /** Returns those that must not be sent, which are all if the cluster cannot say when the other copy's were made. */
+    private Set<Sealed> giveUpOutdated(Set<Sealed> changes) {
+        List<Sealed> others =
+                store.locked(() -> changes.stream().flatMap(this::foundBeside).toList());
+        if (others.isEmpty()) {
+            return Set.of();
+        }
+        long aheadNs;
+        try {
+            lookups.receipts(
+                    store.locked(() -> others.stream().filter(store::isDoubtful).toList()), Progress.NONE);
+            aheadNs = validatorsAheadNs();
+        } catch (ClusterException _) {
+            return changes;
+        }
+        return store.locked(() -> {
+            Set<Sealed> outdated = changes.stream()
+                    .filter(change -> !store.families().of(change).isOutranked(change)
+                            && cameAfter(foundBeside(change), change, aheadNs))
+                    .collect(Collectors.toSet());
+            outdated.forEach(store::giveUp);
+            return outdated;
+        });
+    }
+
+    private Stream<Sealed> foundBeside(Sealed change) {
+        return store.families().of(change).members().stream().filter(store::isFound);
+    }
+
+    /** Whether any of the others got its receipt after the change was given. */
+    private boolean cameAfter(Stream<Sealed> others, Sealed change, long aheadNs) {
+        long givenNs = store.givenNs(change).orElseThrow();
+        return others.flatMap(other -> store.receipt(other).stream())
+                .anyMatch(receipt -> receipt.rank().stampNs() > givenNs + aheadNs);
+    }
+
     /** The least difference between the clocks that the time of the question does not explain. */
     private long validatorsAheadNs() {
         long askedNs = System.nanoTime();
@@ -115,17 +172,12 @@ record Changes(
     private List<Target> givenLast(List<Sealed> changes, long aheadNs) {
         List<Target> latest = new ArrayList<>();
         for (Sealed change : changes) {
-            long givenNs = store.givenNs(change).orElseThrow();
-            List<Optional<Receipt>> receipts = store.families().of(change).rivals(change).stream()
-                    .map(store::receipt)
-                    .toList();
+            List<Sealed> rivals = store.families().of(change).rivals(change);
             if ((!change.isWithdrawal() && revisions.wouldDouble(change))
-                    || receipts.stream()
-                            .flatMap(Optional::stream)
-                            .anyMatch(it -> it.rank().stampNs() > givenNs + aheadNs)) {
+                    || cameAfter(rivals.stream(), change, aheadNs)) {
                 store.giveUp(change);
-            } else if (receipts.stream().allMatch(Optional::isPresent)) {
-                latest.add(new Target(change, givenNs));
+            } else if (rivals.stream().map(store::receipt).allMatch(Optional::isPresent)) {
+                latest.add(new Target(change, store.givenNs(change).orElseThrow()));
             }
         }
         return latest;
@@ -159,9 +211,10 @@ record Changes(
         try {
             return store.locked(() -> revisions.replacements(terms, OptionalLong.empty(), bids, repricings, force));
         } catch (FundsNeeded _) {
-            Access access = dispatch.accesses().current();
-            return store.locked(() -> revisions.replacements(
-                    terms, OptionalLong.of(access.freeCents(trader, store)), bids, repricings, force));
+            return dispatch.checked(
+                    dispatch.accesses().current(),
+                    access -> store.locked(() -> revisions.replacements(
+                            terms, OptionalLong.of(access.freeCents(trader, store)), bids, repricings, force)));
         }
     }
 

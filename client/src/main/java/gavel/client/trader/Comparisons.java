@@ -107,6 +107,14 @@ final class Comparisons {
         return Futures.join(begun.copy().completeOnTimeout(late, BRIEF.toMillis(), TimeUnit.MILLISECONDS));
     }
 
+    /** Throws if no quorum has answered since the store was opened, though one might later. */
+    void beforeRefusing() {
+        Outcome outcome = briefly(next());
+        if (!wasWhole && !outcome.isRefused()) {
+            outcome.require();
+        }
+    }
+
     private Outcome compare() {
         record Before(boolean complete, List<Digest> slots, List<Sealed> held) {}
         boolean ended = stage.lastHeard().hasEnded();

@@ -1,10 +1,13 @@
 package gavel.client.trader;
 
+import gavel.client.Futures;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Comparisons.Outcome;
 import gavel.client.trader.Sealing.Step;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.AccountInfo;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +132,32 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
             }
             accesses.forget();
         }
-        return draft(accesses.recent(), planner);
+        return checked(accesses.recent(), access -> draft(access, planner));
+    }
+
+    /**
+     * Runs a check, and lets its {@link Mistakes} stand only after a comparison: the bids that are in the way, or that hold
+     * the funds here or in another auction, may have been withdrawn from another copy of the folder.
+     */
+    <T> T checked(Access access, Function<Access, T> check) {
+        try {
+            return check.apply(access);
+        } catch (Mistakes _) {
+            comparisons.use(access.key());
+            comparisons.beforeRefusing();
+            for (AccountInfo.Admission admission : access.account().admissions()) {
+                Digest auction = admission.auction();
+                if (trader.folder().auctions().contains(auction) && trader.heldCents(auction) > 0) {
+                    Comparisons theirs = trader.bids(
+                                    Futures.await(trader.client().reader().auction(auction.toString())))
+                            .comparisons();
+                    if (!theirs.equals(comparisons)) {
+                        theirs.beforeRefusing();
+                    }
+                }
+            }
+            return check.apply(accesses.current());
+        }
     }
 
     private Draft draft(Access access, Function<Access, Plan> planner) {

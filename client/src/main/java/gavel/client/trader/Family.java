@@ -272,7 +272,13 @@ final class Family {
     Stream<Sealed> unfinished() {
         return Stream.concat(
                         ends(), sidelines().stream().filter(entry -> entry.isWithdrawal() && !store.isFound(entry)))
-                .filter(store::isUnconfirmed);
+                .filter(store::isUnconfirmed)
+                .filter(entry -> !store.isGivenUp(entry) || isOutranked(entry));
+    }
+
+    /** Whether a rival has a receipt, so that sending this change can undo nothing. */
+    boolean isOutranked(Sealed change) {
+        return rivals(change).stream().anyMatch(rival -> store.receipt(rival).isPresent());
     }
 
     /** What the next change says: it outranks every one sealed so far, whichever of them arrive, but for {@link #sidelines}. */

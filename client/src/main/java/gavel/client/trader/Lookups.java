@@ -43,7 +43,7 @@ record Lookups(Trader trader, Digest auction, int shard, BidStore store, Bidding
         }
     }
 
-    private void receipts(List<Sealed> entries, Progress progress) {
+    void receipts(List<Sealed> entries, Progress progress) {
         ask(entries, progress, run -> bidding.lookUp(Courier.bytes(run)));
     }
 

@@ -23,6 +23,10 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
         if (!force && !comparisons.wasWhole()) {
             outcome.require();
         }
+        return dispatch.checked(access, current -> preview(current, wishes, force));
+    }
+
+    private List<Bids.Planned> preview(Access access, List<Wish> wishes, boolean force) {
         return store.locked(() -> {
             List<Repeats.Match> matches = Repeats.match(store, wishes);
             Iterator<Step> steps =
@@ -46,7 +50,8 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
     Bids.Placed place(List<Wish> wishes, Consent consent, Progress progress) {
         Dispatch.Ready ready =
                 dispatch.store(access -> plan(access, Repeats.match(store, wishes), consent), this::decisive);
-        Outcome outcome = courier.deliver(ready.load(), () -> false, progress);
+        Outcome outcome =
+                courier.deliver(changes.withoutOutdated(ready.load(), ready.entries()), () -> false, progress);
         int repeats = (int)
                 ready.steps().stream().filter(Sealing.Repeat.class::isInstance).count();
         if (repeats > 0 || !ready.load().changes().isEmpty()) {
