@@ -19,3 +19,4 @@ A change that was given up stays `unconfirmed` in that copy until the result, or
 and calls the first bid `replaced`, though it was withdrawn.
 
 **Test.** The first three cases of `ReturningCopyTest`.
+The wrong state is still open: `theBidIsThenListedAsWithdrawn` is expected to fail.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a folder comes back into use after the trader has withdrawn a bid from another. */
 class ReturningCopyTest extends Market {
@@ -40,6 +41,16 @@ class ReturningCopyTest extends Market {
         Path standby = overriddenFromAStandby("blind");
         assertThat(weather.withoutComparisons(this::resend)).isTrue();
         assertThat(unknownTo(standby)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a withdrawn bid is listed as replaced while the folder holds a replacement that was given up",
+            withExceptions = AssertionError.class)
+    void theBidIsThenListedAsWithdrawn() throws IOException {
+        overriddenFromAStandby("listed");
+        resend();
+        assertThat(json("bid list").get(0).path("state").asText()).isEqualTo("withdrawn");
     }
 
     @Test
