@@ -47,6 +47,19 @@ test("a bid that a slow validator holds gets its receipt, though others refuse i
   assert.equal((await meeting(slow, funds, funds, funds).place(bid())).type, "acknowledged");
 });
 
+test("a bid that a slow validator holds at the close gets its receipt, though a liar says closed", async () => {
+  const slow: Turn = (deliver) => sleep(2_000).then(deliver);
+  const pending = saying({ type: "pending" });
+  assert.equal((await meeting(slow, closed, pending, pending).place(bid())).type, "acknowledged");
+});
+
+test("a bid that was taken before is not refused on a liar's word when it is placed again", async () => {
+  const entry = bid();
+  assert.equal((await market.client.place(entry)).type, "acknowledged");
+  const real: Turn = (deliver) => deliver();
+  assert.equal((await meeting(closed, real, real, real).place({ ...entry })).type, "acknowledged");
+});
+
 test("a lack of funds is no refusal of an entry that an earlier run may have sent", async () => {
   const [entry, funds] = [bid(), refusing("insufficient_funds")];
   assert.deepEqual(await meeting(funds, funds).place({ ...entry }), { type: "unknown" });

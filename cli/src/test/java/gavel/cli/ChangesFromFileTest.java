@@ -92,6 +92,10 @@ class ChangesFromFileTest extends Market {
                 .containsOnly("acknowledged", "replaced")
                 .filteredOn("acknowledged"::equals)
                 .hasSize(20);
+        List<OwnBid> after = withBids(bids -> bids.stored());
+        assertThat(after)
+                .filteredOn(bid -> bid.state() == OwnBid.State.ACKNOWLEDGED)
+                .allMatch(bid -> bid.amount().cents() >= 3_000);
         assertThat(storeFiles()).isLessThan(2 * (20 + sealed.size()));
         ok("exchange cancel crowd --reason Done");
     }

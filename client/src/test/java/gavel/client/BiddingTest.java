@@ -6,7 +6,6 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
-import gavel.client.policy.Delivery;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
@@ -179,6 +178,24 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
+    void aReceiptThatFollowsTheLiarsWordOfTheCloseIsTaken() {
+        AtomicInteger lies = new AtomicInteger();
+        servers.script = asked -> {
+            if (asked.turn() > LIARS) {
+                asked.reply(Answers.all(1, new Answers.Pending()));
+            } else if (asked.turn() > 0) {
+                refuse(asked, Reason.CLOSED);
+                if (lies.incrementAndGet() == LIARS) {
+                    var _ = asked.channel()
+                            .eventLoop()
+                            .schedule(() -> acknowledge(servers.heard.element()), 100, TimeUnit.MILLISECONDS);
+                }
+            }
+        };
+        assertThat(send(bids(1), Duration.ZERO)).singleElement().isInstanceOf(Fate.Acknowledged.class);
+    }
+
+    @Test
     void aReceiptThatFollowsOthersRefusalsIsTaken() {
         assertThat(refusedForFundsBefore(this::acknowledge)).isInstanceOf(Fate.Acknowledged.class);
     }
@@ -214,8 +231,7 @@ class BiddingTest extends OnScriptedCluster {
                 }
             }
         };
-        // A single bid would take the silence for an outage, and ask the others only slowly.
-        return send(bids(Delivery.BURST), LATER).getFirst();
+        return send(bids(1), Duration.ZERO).getFirst();
     }
 
     @Test

@@ -130,7 +130,7 @@ class RefillTest {
             for (RefillMessage.Lacks lacks : host.take(RefillMessage.Lacks.class)) {
                 IntStream.rangeClosed(1, peers)
                         .forEach(peer -> refill.onMessage(peer, new RefillMessage.Archived(lacks.auction())));
-                IntStream.rangeClosed(peers + 1, othersHaveLostIt ? 20 : 0)
+                IntStream.rangeClosed(peers + 1, othersHaveLostIt ? 13 : 0)
                         .forEach(peer -> refill.onMessage(peer, new RefillMessage.Kept(lacks.auction(), false)));
             }
             host.runMs(TICK_MS);

@@ -151,6 +151,13 @@ class RulesTest {
     }
 
     @Test
+    void aLateChangeWithoutARevisionDoesNotStand() {
+        Entry old = bid(0, 100, 19);
+        assertThat(statuses(old, revised(1, replacement(old, 100, 9)), replacement(old, 100, 15)))
+                .containsExactly(Status.WITHDRAWN, Status.WON, Status.WITHDRAWN);
+    }
+
+    @Test
     void anUnfundedRevisionLeavesTheLatestFundedOne() {
         Entry old = bid(0, 80, 19);
         Entry funded = revised(1, replacement(old, 100, 15));
