@@ -6,6 +6,7 @@ import gavel.core.message.Message;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LivenessTest {
     private final ManualHost host = new ManualHost();
@@ -24,6 +25,21 @@ class LivenessTest {
         host.runMs(300);
         assertThat(liveness.living()).containsExactly(1);
         assertThat(liveness.hasQuorum()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a heartbeat that waited through a pause reads as a clock that is behind",
+            withExceptions = AssertionError.class)
+    void aPauseOfThisProcessDoesNotMakeItsClockSeemFast() {
+        List.of(2, 3, 4).forEach(peer -> hear(peer, true, false));
+        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false);
+        host.runMs(5_000);
+        for (int peer : List.of(2, 3, 4)) {
+            liveness.heard(peer);
+            liveness.heartbeat(peer, waiting);
+        }
+        assertThat(liveness.medianClockAheadNs()).isZero();
     }
 
     @Test
