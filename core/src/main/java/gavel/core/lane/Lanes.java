@@ -101,8 +101,8 @@ public final class Lanes {
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
-        this.lookups = new Lookups(self, replica, book, receipts, checker);
         this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
+        this.lookups = new Lookups(self, replica, book, barrier, receipts, checker);
         this.deposits = new Deposits(self, bidders, replica, book, allotment, barrier);
     }
 
@@ -157,7 +157,7 @@ public final class Lanes {
         owner.admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
     }
 
-    /** Only a question after the close may wait for its slot. Until then anyone could fill the room. */
+    /** Only a question after the close may wait for the cut. Until then anyone could fill the room. */
     public void receipts(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
         lookups.ask(slots, open.getAsBoolean() ? Duration.ZERO : wait, sender, reply);
     }

@@ -5,9 +5,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -15,7 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Clients' questions about slots. One that can wait is held until the cut has settled it, so that a client whose entry
- * validator failed at the close need ask only once.
+ * validator failed at the close need ask only once. Any other about a slot that is not found is held until the book has
+ * caught up, since a receipt is given before the other processes have filed its batch.
  */
 final class Lookups {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
@@ -23,32 +22,33 @@ final class Lookups {
     /** How long an entry that can go in no batch any more waits for word of a copy in the cut. */
     private static final Duration FOR_THE_CUT = Duration.ofSeconds(8);
 
-    /** Past these a question is answered at once. Strangers share the first, so they cannot take a trader's place. */
-    static final int HELD_FOR_STRANGERS = 16_384;
-
-    static final int HELD_FOR_A_CONNECTION = 2_048;
+    /** Past this, or its part of the {@link WaitingRoom}, a question is answered at once. */
     static final int HELD_IN_ALL = 1 << 20;
 
     /** An entry takes ten times a slot's memory. */
     private static final int ENTRIES_HELD_IN_ALL = 1 << 16;
 
-    private static final long STRANGERS = -1;
+    /** This room can be filled all through the bidding, when memory is shortest. */
+    private static final int HELD_FOR_THE_BOOK = 1 << 16;
 
     private record Question(Digest slot, Request.Seat seat, long dueNs, Consumer<Request.Seat> ifAbsent) {}
 
     private final Self self;
     private final Replica replica;
     private final Book book;
+    private final BookBarrier barrier;
     private final Receipts receipts;
     private final FirmLanes firm;
-    private final Map<Long, Integer> heldFor = new HashMap<>();
+    private final WaitingRoom forTheCut = new WaitingRoom();
+    private final WaitingRoom forTheBook = new WaitingRoom();
     private final Queue<Question> held = new PriorityQueue<>((a, b) -> Long.signum(a.dueNs() - b.dueNs()));
     private boolean looking;
 
-    Lookups(Self self, Replica replica, Book book, Receipts receipts, FirmLanes firm) {
+    Lookups(Self self, Replica replica, Book book, BookBarrier barrier, Receipts receipts, FirmLanes firm) {
         this.self = self;
         this.replica = replica;
         this.book = book;
+        this.barrier = barrier;
         this.receipts = receipts;
         this.firm = firm;
     }
@@ -56,9 +56,24 @@ final class Lookups {
     void ask(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
         Optional<Consumer<Answers>> holding =
                 wait.isPositive() ? hold(slots.size(), HELD_IN_ALL, sender, reply) : Optional.empty();
-        Request request = new Request(slots.size(), sender.connection(), holding.orElse(reply));
+        if (holding.isPresent()) {
+            askEach(slots, wait, sender, holding.get());
+            return;
+        }
+        boolean mayBeBehind =
+                !firm.complete() && slots.stream().map(this::locate).anyMatch(Optional::isEmpty);
+        if (mayBeBehind && !wait.isPositive() && forTheBook.held() + slots.size() <= HELD_FOR_THE_BOOK) {
+            holding = forTheBook.enter(slots.size(), sender, reply);
+        }
+        holding.ifPresentOrElse(
+                later -> barrier.await(_ -> askEach(slots, Duration.ZERO, sender, later)),
+                () -> askEach(slots, Duration.ZERO, sender, reply));
+    }
+
+    private void askEach(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
+        Request request = new Request(slots.size(), sender.connection(), reply);
         for (int i = 0; i < slots.size(); i++) {
-            ask(slots.get(i), request.seat(i), holding.isPresent() ? wait : Duration.ZERO, Request.Seat::pending);
+            ask(slots.get(i), request.seat(i), wait, Request.Seat::pending);
         }
     }
 
@@ -75,17 +90,7 @@ final class Lookups {
     }
 
     private Optional<Consumer<Answers>> hold(int count, int mostInAll, Sender sender, Consumer<Answers> reply) {
-        long holder = sender.known() ? sender.connection() : STRANGERS;
-        if (held.size() + count > mostInAll
-                || heldFor.getOrDefault(holder, 0) + count
-                        > (sender.known() ? HELD_FOR_A_CONNECTION : HELD_FOR_STRANGERS)) {
-            return Optional.empty();
-        }
-        heldFor.merge(holder, count, Integer::sum);
-        return Optional.of(answers -> {
-            heldFor.computeIfPresent(holder, (_, before) -> before > count ? before - count : null);
-            reply.accept(answers);
-        });
+        return held.size() + count > mostInAll ? Optional.empty() : forTheCut.enter(count, sender, reply);
     }
 
     /** Answers for an entry that can go in no batch any more: with the receipt of a copy in the cut, or as late. */
@@ -121,7 +126,7 @@ final class Lookups {
         Request.Seat seat = question.seat();
         locate(question.slot())
                 .ifPresentOrElse(
-                        place -> receipts.await(place, seat, _ -> seat.pending()),
+                        place -> receipts.lookUp(place, seat),
                         complete ? () -> question.ifAbsent().accept(seat) : seat::pending);
     }
 

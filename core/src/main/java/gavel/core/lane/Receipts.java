@@ -41,7 +41,12 @@ final class Receipts {
         EXCLUDED
     }
 
-    private record Waiter(int index, Request.Seat seat, Consumer<Miss> onMiss) {}
+    /** @param hasEntry whether it brought the entry, and so has another way to a receipt */
+    private record Waiter(int index, Request.Seat seat, boolean hasEntry, Consumer<Miss> onMiss) {
+        boolean leavesAt(Miss miss) {
+            return hasEntry || miss != Miss.OVERDUE;
+        }
+    }
 
     private record Issued(CertifiedHeader certificate, MerkleTree tree) {}
 
@@ -70,6 +75,15 @@ final class Receipts {
         Wait(Held batch, long nowNs) {
             this.batch = batch;
             this.sinceNs = nowNs;
+        }
+
+        List<Waiter> dismiss(Miss miss) {
+            List<Waiter> leaving =
+                    waiters.stream().filter(waiter -> waiter.leavesAt(miss)).toList();
+            waiters.removeIf(waiter -> waiter.leavesAt(miss));
+            awaited.clear();
+            waiters.forEach(waiter -> awaited.set(waiter.index()));
+            return leaving;
         }
     }
 
@@ -138,6 +152,16 @@ final class Receipts {
 
     /** Gives the seat its receipt, or else calls {@code onMiss}. */
     void await(LeafIndex.Location entry, Request.Seat seat, Consumer<Miss> onMiss) {
+        await(entry, new Waiter(entry.index(), seat, true, onMiss));
+    }
+
+    /** The same for a question about a slot. It waits for a batch that is not firm, too. */
+    void lookUp(LeafIndex.Location entry, Request.Seat seat) {
+        await(entry, new Waiter(entry.index(), seat, false, _ -> seat.pending()));
+    }
+
+    private void await(LeafIndex.Location entry, Waiter waiter) {
+        Request.Seat seat = waiter.seat();
         Held batch = entry.batch();
         Issued known = issued.get(batch.id());
         if (known != null) {
@@ -158,11 +182,11 @@ final class Receipts {
         }
         if (wait == null
                 || (wait.awaited.get(entry.index()) && wait.waiters.size() >= WAITERS_PER_ENTRY * batch.weight())) {
-            onMiss.accept(Miss.STALLED);
+            waiter.onMiss().accept(Miss.STALLED);
         } else if (!wait.batch.id().equals(batch.id())) {
-            onMiss.accept(Miss.OVERDUE);
+            waiter.onMiss().accept(Miss.OVERDUE);
         } else {
-            wait.waiters.add(new Waiter(entry.index(), seat, onMiss));
+            wait.waiters.add(waiter);
             wait.awaited.set(entry.index());
             if (isNew) {
                 countHeard(wait);
@@ -351,7 +375,8 @@ final class Receipts {
             // An owner that has stopped will neither send its batch to those that lack it, nor record its stamp.
             boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), FIRST_GUESS_NS);
             Optional<Miss> miss = miss(wait, nowNs, orphaned ? 0 : patienceNs, cutOff);
-            boolean lasts = miss.isEmpty() || (wait.own != null && endedNs.isEmpty());
+            List<Waiter> leaving = miss.map(wait::dismiss).orElse(List.of());
+            boolean lasts = miss.isEmpty() || !wait.waiters.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {
                 close(wait);
             } else if ((nowNs - wait.askAtNs >= 0 || (quiet && wait.asks == 0))
@@ -361,15 +386,8 @@ final class Receipts {
                 wait.acksTaken.clear();
                 unacked.add(placeOf(wait.batch));
             }
-            if (miss.isEmpty()) {
-                wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
-            }
-            miss.ifPresent(why -> {
-                List<Waiter> waiters = List.copyOf(wait.waiters);
-                wait.waiters.clear();
-                wait.awaited.clear();
-                waiters.forEach(waiter -> waiter.onMiss().accept(why));
-            });
+            wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
+            leaving.forEach(waiter -> waiter.onMiss().accept(miss.orElseThrow()));
         }
         if (!unacked.isEmpty()) {
             self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));

@@ -206,6 +206,15 @@ final class Bench {
         IntStream.of(voters).forEach(voter -> deliver(voter, acks(voter, batch, ns(stampMs), NO_BOOTS)));
     }
 
+    /** The peers answer what it has asked about their tips. */
+    void showTips(LaneMessage.Height... tips) {
+        for (LaneMessage.AskTips ask : host.take(LaneMessage.AskTips.class)) {
+            PEERS.forEach(
+                    peer -> lanes.onMessage(peer, new LaneMessage.TipsAre(AUCTION, ask.question(), List.of(tips))));
+        }
+        run(20);
+    }
+
     /** A peer answers a fetch of the first of these. */
     List<String> serve(int peer, Batch... batches) {
         return hear(peer, new LaneMessage.Batches(AUCTION, batches[0].id(), List.of(batches)));

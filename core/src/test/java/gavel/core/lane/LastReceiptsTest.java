@@ -166,8 +166,17 @@ class LastReceiptsTest {
     }
 
     @Test
-    void noLookupIsHeldDuringBidding() {
+    void noLookupWaitsForTheCutDuringBiddingOrTakesTheRoomForThat() {
+        Reply early = lookUp(STRANGER, 1);
+        bench.showTips();
+        assertThat(early.words()).containsExactly("pending");
+
+        bench.runUntil(CLOSE_MS - TICK_MS);
+        Reply many = lookUp(STRANGER, WaitingRoom.FOR_STRANGERS);
         assertThat(lookUp(STRANGER, 1).words()).containsExactly("pending");
+        bench.runUntil(CLOSE_MS);
+        assertThat(many.words()).isEmpty();
+        assertThat(lookUp(STRANGER, WaitingRoom.FOR_STRANGERS).words()).isEmpty();
     }
 
     @Test
@@ -183,9 +192,9 @@ class LastReceiptsTest {
     @Test
     void lookupsWaitOnlySoLongAndOnlySoManyAndStrangersTakeNoTradersPlace() {
         bench.runUntil(CLOSE_MS);
-        Reply many = lookUp(STRANGER, Lookups.HELD_FOR_STRANGERS);
+        Reply many = lookUp(STRANGER, WaitingRoom.FOR_STRANGERS);
         assertThat(lookUp(new Sender(2, false), 1).words()).containsExactly("pending");
-        assertThat(lookUp(new Sender(3, true), Lookups.HELD_FOR_A_CONNECTION).words())
+        assertThat(lookUp(new Sender(3, true), WaitingRoom.FOR_A_CONNECTION).words())
                 .isEmpty();
         assertThat(lookUp(new Sender(3, true), 1).words()).containsExactly("pending");
         assertThat(lookUp(new Sender(4, true), 1).words()).isEmpty();

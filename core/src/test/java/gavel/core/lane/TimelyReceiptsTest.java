@@ -104,8 +104,29 @@ class TimelyReceiptsTest {
         bench.run(5_000);
 
         Reply reply = ask(1, List.of(bid));
+        bench.run(100);
+        assertThat(bench.host.take(LaneMessage.AskAcks.class)).isNotEmpty();
         bench.ack(last, 20, 2, 3, 4);
         reply.assertReceipt(bid, 20);
+    }
+
+    @Test
+    void aReceiptThatWasJustGivenElsewhereIsFoundBeforeItsBatchIsHere() {
+        Batch batch = first(bid);
+        Reply reply = ask(1, List.of(bid));
+        bench.showTips(new LaneMessage.Height(LANE, 1));
+        bench.run(100);
+
+        bench.makeFirm(batch, 20);
+        bench.ack(batch, 20, 2, 3, 4);
+        reply.assertReceipt(bid, 20);
+    }
+
+    @Test
+    void aSlotIsPendingOnceAQuorumHasShownThatNothingIsMissing() {
+        Reply reply = ask(1, List.of(bid));
+        bench.showTips();
+        assertThat(reply.words()).containsExactly("pending");
     }
 
     @Test
