@@ -118,9 +118,8 @@ public final class Handover {
 
     /** A quorum certifies it a moment after the last block. */
     private CompletableFuture<CertifiedCheckpoint> awaitFinalState() {
-        var paused = new CompletableFuture<Boolean>().completeOnTimeout(true, RETRY_MS, TimeUnit.MILLISECONDS);
         return Futures.then(
-                Futures.then(paused, _ -> finalState()),
+                Futures.then(pause(), _ -> finalState()),
                 last -> last.map(CompletableFuture::completedFuture).orElseGet(this::awaitFinalState));
     }
 
@@ -130,7 +129,29 @@ public final class Handover {
             throw new ClusterException(
                     true, "this cluster has handed over to cluster " + successor + ", and no other can take over");
         }
-        return bequeath(last, 0);
+        return Futures.then(bequeath(last, 0), outcome -> Futures.map(spread(), _ -> outcome));
+    }
+
+    /** The old validators may retire once the handover ends, so each that answers first gets time to learn the final state. */
+    private CompletableFuture<List<Boolean>> spread() {
+        long untilNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(STATUS_PATIENCE_S);
+        return Futures.all(IntStream.rangeClosed(1, old.cluster().size())
+                .mapToObj(validator -> learns(validator, untilNs)
+                        .orTimeout(STATUS_PATIENCE_S, TimeUnit.SECONDS)
+                        .exceptionally(_ -> false))
+                .toList());
+    }
+
+    private CompletableFuture<Boolean> learns(int validator, long untilNs) {
+        return Futures.then(
+                old.reader().finalState(validator),
+                last -> last.isPresent() || System.nanoTime() - untilNs >= 0
+                        ? CompletableFuture.completedFuture(last.isPresent())
+                        : Futures.then(pause(), _ -> learns(validator, untilNs)));
+    }
+
+    private static CompletableFuture<Boolean> pause() {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, RETRY_MS, TimeUnit.MILLISECONDS);
     }
 
     private CompletableFuture<Outcome> bequeath(CertifiedCheckpoint last, int page) {

@@ -6,6 +6,7 @@ import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Times;
+import gavel.core.message.LogMessage;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,19 @@ class HandoverTest {
 
         admin.ok(handOver(OLD, NEXT));
         assertThat(admin.ok(exchange(NEXT, "accounts"))).contains("12.34 free");
+    }
+
+    @Test
+    void itEndsOnlyOnceEveryOldValidatorInReachCanStandAlone() {
+        AtomicInteger lost = new AtomicInteger();
+        admin.deafen(
+                "1/c/validator-0.json",
+                (_, message) -> message instanceof LogMessage.Vouch
+                        || (message instanceof LogMessage.Vouched && lost.incrementAndGet() <= 6));
+        admin.ok(handOver(OLD, NEXT));
+        admin.stop("1/a/validator-0.json", "1/b/validator-0.json");
+
+        admin.ok(handOver(OLD, NEXT));
     }
 
     @Test
