@@ -9,6 +9,6 @@
 **Fix.** `CancelledAuctions` asks q-1 peers for their highest certificates, which cover every receipt, and copies the batches under them. Until then the process is not ready, and does not answer
 for that auction. If archives leave too few peers to ask, it counts as archived, and the trader is told so.
 
-**Cost.** A refill also copies cancelled auctions. One that a disk missed under an earlier release stays missed.
+**Cost.** A refill also copies cancelled auctions. [Two gaps](bug-cancelled-auction-given-up.md) were mended later.
 
 **Test.** `CancelledRefillTest`.

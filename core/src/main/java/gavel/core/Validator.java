@@ -132,6 +132,11 @@ public final class Validator {
         return cancelled.isCopying(auction);
     }
 
+    /** Grows whenever the store may have gained batches of a cancelled auction. */
+    public int cancelledCopies() {
+        return cancelled.copied();
+    }
+
     /** An auction that this validator of the shard has sealed before its close, and so gives no more votes in. */
     public Optional<Listing> sealedEarly(int validator) {
         return runs.values().stream()

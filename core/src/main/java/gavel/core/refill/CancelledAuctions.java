@@ -4,28 +4,22 @@ import gavel.core.Host;
 import gavel.core.Self;
 import gavel.core.Store;
 import gavel.core.Table;
-import gavel.core.fetch.Fetcher;
 import gavel.core.lane.CancelledLanes;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.ControlLog;
-import gavel.core.message.HoldingsMessage.AskLastTips;
 import gavel.core.message.HoldingsMessage.LastTips;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
-import gavel.protocol.lane.BatchCertificate;
-import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets back the batches of the auctions that were cancelled before this process had refilled. They are never opened, but
@@ -33,57 +27,72 @@ import org.jspecify.annotations.Nullable;
  * q disks, though, so the highest certificates of any q-1 peers cover it.
  *
  * <p>If archives leave too few to ask, the auction counts as archived here too, which tells traders that it is not known.
+ * The process goes on asking, and copies it once it can.
+ *
+ * <p>Releases before 3.0.0 did not refill these auctions, so any number of disks may lack one of theirs. For those, every
+ * peer is asked.
  */
 public final class CancelledAuctions {
-    /** How many of the ended auctions, from the first on, need no copying. */
+    /** How many of the ended auctions, from the first on, readiness need not wait for. */
     private static final Table<Integer> CHECKED = new Table<>("cancelled-checked", Integer.class);
 
+    /** How many auctions had ended when a release before 3.0.0 last had the store. */
+    private static final Table<Integer> EARLIER = new Table<>("cancelled-earlier", Integer.class);
+
+    /** Those of them that have been copied from every peer. */
+    private static final Table<Boolean> GATHERED = new Table<>("cancelled-gathered", Boolean.class);
+
     private static final long ASK_AGAIN_NS = Duration.ofSeconds(1).toNanos();
+    private static final long ASK_AGAIN_ONCE_READY_NS = Duration.ofSeconds(10).toNanos();
+    private static final long FETCH_AGAIN_NS = Duration.ofMinutes(10).toNanos();
 
     /** How long the other peers have, once q-1 have answered and it is not enough. */
     private static final long PATIENCE_NS = Duration.ofSeconds(30).toNanos();
 
-    private static final class Copy {
+    private final class Work {
+        final Digest auction;
         final int place;
-        final BitSet told = new BitSet();
-        final BitSet archivedBy = new BitSet();
-        final BitSet checking = new BitSet();
-        final List<BatchCertificate> certified = new ArrayList<>();
-        long askAtNs;
-        long hopefulNs;
+        final CancelledCopy copy;
+        long dueNs = self.host().monotonicNs();
+        long hopefulNs = dueNs;
 
-        @Nullable
-        CancelledLanes lanes;
+        /** Whether readiness waits for it. */
+        boolean owed;
 
-        Copy(int place, long nowNs) {
+        Work(Digest auction, int place, boolean owed) {
+            this.auction = auction;
             this.place = place;
-            this.askAtNs = nowNs;
-            this.hopefulNs = nowNs;
+            this.owed = owed;
+            this.copy = new CancelledCopy(self, auction);
+        }
+
+        boolean isEarlier() {
+            return place < earlier;
         }
     }
 
     private final Self self;
     private final ControlLog log;
     private final BooleanSupplier refilled;
+    private final int earlier;
     private final BitSet serving = new BitSet();
 
-    /** It is the first one's turn. */
-    private final SequencedMap<Digest, Copy> copies = new LinkedHashMap<>();
+    /** In the order in which they ended. */
+    private final Map<Digest, Work> works = new LinkedHashMap<>();
 
     private int seen;
     private int checked;
     private int syncing;
+    private int copied;
 
     /** @param refilled whether this process has got back all that it may once have held, since its start */
     public CancelledAuctions(Self self, ControlLog log, BooleanSupplier refilled) {
         this.self = self;
         this.log = log;
         this.refilled = refilled;
-        // A store of an earlier release has only the other count.
-        this.checked = CHECKED.get(self.store())
-                .or(() -> Refill.CHECKED.get(self.store()))
-                .orElse(0);
-        this.seen = checked;
+        this.earlier = EARLIER.get(self.store()).orElse(log.ledger().endedCount());
+        this.checked = CHECKED.get(self.store()).orElse(0);
+        EARLIER.put(self.store(), earlier);
         CHECKED.put(self.store(), checked);
     }
 
@@ -92,31 +101,41 @@ public final class CancelledAuctions {
         return CHECKED.get(store).filter(checked -> place >= checked).isPresent();
     }
 
-    /** Whether all are copied, and a process that is stopped now would know that. */
+    /** Whether none is owed, and a process that is stopped now would know that. */
     public boolean isIdle() {
-        return copies.isEmpty() && syncing == 0;
+        return firstOwed().isEmpty() && syncing == 0;
     }
 
     public boolean isCopying(Digest auction) {
-        return copies.containsKey(auction);
+        return work(auction).filter(work -> work.owed || work.copy.isFetching()).isPresent();
+    }
+
+    /** Grows whenever the disk may have gained batches of a cancelled auction. */
+    public int copied() {
+        return copied;
     }
 
     /** Looks at the auctions that have ended since the last call. */
     public void follow() {
         for (; seen < log.ledger().endedCount(); seen++) {
             Ended ended = log.ledger().ended(seen);
-            if (ended.stage() == Stage.CANCELLED && !refilled.getAsBoolean() && !isArchived(ended.id())) {
-                copies.put(ended.id(), new Copy(seen, self.host().monotonicNs()));
+            if (ended.stage() == Stage.CANCELLED) {
+                examine(ended.id(), seen);
             }
         }
     }
 
     /** Called a few times a second. */
     public void tick() {
-        if (self.active() && !copies.isEmpty()) {
-            step(copies.firstEntry().getKey(), copies.firstEntry().getValue());
+        if (self.active()) {
+            works.values().stream()
+                    .filter(work -> work.copy.isFetching())
+                    .findFirst()
+                    .or(this::firstOwed)
+                    .or(() -> works.values().stream().min(Comparator.comparingLong(work -> work.dueNs)))
+                    .ifPresent(this::step);
         }
-        int done = copies.isEmpty() ? seen : copies.firstEntry().getValue().place;
+        int done = firstOwed().map(work -> work.place).orElse(seen);
         if (done > checked) {
             checked = done;
             CHECKED.put(self.store(), checked);
@@ -152,67 +171,115 @@ public final class CancelledAuctions {
     }
 
     public void onTips(int sender, LastTips message) {
-        Copy copy = copies.get(message.auction());
-        if (copy == null || copy.lanes != null || copy.told.get(sender) || copy.checking.get(sender)) {
-            return;
-        }
-        message.tips()
-                .ifPresentOrElse(
-                        tips -> check(copy, sender, message.auction(), tips), () -> copy.archivedBy.set(sender));
+        work(message.auction()).ifPresent(work -> work.copy.onTips(sender, message.tips()));
     }
 
     public void onBatches(int sender, LaneMessage.Batches batches) {
-        Copy copy = copies.get(batches.auction());
-        if (copy != null && copy.lanes != null) {
-            copy.lanes.onBatches(sender, batches);
+        work(batches.auction()).ifPresent(work -> work.copy.onBatches(sender, batches));
+    }
+
+    private void examine(Digest auction, int place) {
+        Optional<Boolean> archivedForGood = Refill.ARCHIVED.get(self.store(), auction);
+        boolean owed = archivedForGood.isEmpty() && place >= checked && !refilled.getAsBoolean();
+        boolean unfinished = archivedForGood
+                .map(forGood -> !forGood)
+                .orElseGet(() ->
+                        place < earlier && GATHERED.get(self.store(), auction).isEmpty());
+        if (owed || unfinished) {
+            works.put(auction, new Work(auction, place, owed));
         }
     }
 
-    private void check(Copy copy, int sender, Digest auction, CertificateBundle tips) {
-        Cluster cluster = self.cluster();
-        int shard = self.shard();
-        copy.checking.set(sender);
-        self.host().work(Host.Priority.BACKGROUND, () -> tips.verify(cluster, auction, shard), sound -> {
-            copy.checking.clear(sender);
-            if (sound) {
-                copy.told.set(sender);
-                copy.archivedBy.clear(sender);
-                copy.certified.addAll(
-                        CancelledLanes.highest(tips.certificates(cluster)).certificates(cluster));
-            }
-        });
-    }
-
-    private void step(Digest auction, Copy copy) {
-        int enough = self.cluster().quorum() - 1;
+    private void step(Work work) {
+        CancelledCopy copy = work.copy;
         long nowNs = self.host().monotonicNs();
-        if (copy.lanes == null && copy.told.cardinality() >= enough) {
-            copy.lanes = new CancelledLanes(self, auction, List.copyOf(copy.certified));
+        if (!isStuck(work)) {
+            work.hopefulNs = nowNs;
         }
-        CancelledLanes lanes = copy.lanes;
-        boolean stuck = lanes == null
-                ? copy.told.cardinality() + copy.archivedBy.cardinality() >= enough
-                : lanes.isLackedBy(enough);
-        boolean tooFewKeepIt =
-                lanes == null && copy.archivedBy.cardinality() >= self.cluster().size() - enough;
-        if (!stuck) {
-            copy.hopefulNs = nowNs;
+        boolean outOfPatience = nowNs - work.hopefulNs > PATIENCE_NS;
+        if (copy.isFetching()) {
+            if (copy.endIfWhole()) {
+                copied++;
+                onCopied(work);
+            } else if (outOfPatience) {
+                copied++;
+                copy.stopFetching();
+                work.dueNs = nowNs + FETCH_AGAIN_NS;
+                goOnWithout(work);
+            }
+        } else if (nowNs - work.dueNs >= 0 || work.owed) {
+            if (isWorthFetching(work, outOfPatience)) {
+                work.hopefulNs = nowNs;
+                copy.fetch();
+            } else if (work.owed && (outOfPatience || doTooFewKeepIt(work))) {
+                goOnWithout(work);
+            } else if (nowNs - work.dueNs >= 0) {
+                work.dueNs = nowNs + (work.owed ? ASK_AGAIN_NS : ASK_AGAIN_ONCE_READY_NS);
+                copy.ask();
+            }
         }
-        if (lanes != null && lanes.isWhole()) {
-            copies.remove(auction);
-        } else if (tooFewKeepIt || nowNs - copy.hopefulNs > PATIENCE_NS) {
-            Optional.ofNullable(lanes).ifPresent(CancelledLanes::stop);
-            Refill.ARCHIVED.put(self.store(), true, auction);
-            self.store().afterSync(() -> copies.remove(auction));
-        } else if (lanes == null && nowNs - copy.askAtNs >= 0) {
-            copy.askAtNs = nowNs + ASK_AGAIN_NS;
-            self.host()
-                    .send(
-                            Fetcher.others(self).stream()
-                                    .filter(peer -> !copy.told.get(peer.validator()))
-                                    .toList(),
-                            new AskLastTips(auction));
+    }
+
+    /**
+     * Any 2q-n peers include an honest one, whose archive then has the auction. Fewer may all lie, and silent peers may
+     * have kept it, so they are no reason to give up.
+     */
+    private boolean isStuck(Work work) {
+        CancelledCopy copy = work.copy;
+        return copy.isFetching()
+                ? copy.isLackedBy(enough())
+                : haveEnoughAnswered(copy)
+                        && (work.isEarlier()
+                                || copy.archivedBy() >= self.cluster().overlap());
+    }
+
+    private boolean isWorthFetching(Work work, boolean outOfPatience) {
+        CancelledCopy copy = work.copy;
+        if (!work.isEarlier()) {
+            return copy.told() >= enough();
         }
+        return work.owed
+                ? outOfPatience || (haveEnoughAnswered(copy) && copy.haveAllTheLivingAnswered())
+                : copy.told() > copy.copiedFrom();
+    }
+
+    private boolean doTooFewKeepIt(Work work) {
+        return !work.isEarlier() && work.copy.archivedBy() >= self.cluster().size() - enough();
+    }
+
+    private void onCopied(Work work) {
+        work.owed = false;
+        if (!work.isEarlier()) {
+            Refill.ARCHIVED.delete(self.store(), work.auction);
+            works.remove(work.auction);
+        } else if (work.copy.copiedFrom() == self.cluster().size() - 1) {
+            GATHERED.put(self.store(), true, work.auction);
+            works.remove(work.auction);
+        }
+    }
+
+    /** A store of an earlier release goes on serving what it has, or one upgrade could hide an auction everywhere. */
+    private void goOnWithout(Work work) {
+        if (!work.isEarlier()) {
+            Refill.ARCHIVED.put(self.store(), false, work.auction);
+        }
+        self.store().afterSync(() -> work.owed = false);
+    }
+
+    private boolean haveEnoughAnswered(CancelledCopy copy) {
+        return copy.told() + copy.archivedBy() >= enough();
+    }
+
+    private int enough() {
+        return self.cluster().quorum() - 1;
+    }
+
+    private Optional<Work> firstOwed() {
+        return works.values().stream().filter(work -> work.owed).findFirst();
+    }
+
+    private Optional<Work> work(Digest auction) {
+        return Optional.ofNullable(works.get(auction));
     }
 
     private boolean isArchived(Digest auction) {

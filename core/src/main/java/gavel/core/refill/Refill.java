@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * auction is reopened at a time, in the memory that the unsettled ones leave.
  */
 public final class Refill {
-    /** The ended auctions that have left the store for an archive, and that must not be copied back. */
+    /**
+     * The ended auctions that have left the store for an archive, and that must not be copied back. The value is false for
+     * a cancelled one that only counts as archived until {@link CancelledAuctions} can copy it.
+     */
     public static final Table<Boolean> ARCHIVED = new Table<>("archived", Boolean.class);
 
     /** How many of the ended auctions, from the first on, need no look at a start. */

@@ -7,7 +7,8 @@ import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Instruction;
 import java.time.Duration;
 import java.util.Optional;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CancelledRefillTest {
@@ -15,13 +16,9 @@ class CancelledRefillTest {
 
     private final SmallShard shard = SmallShard.open();
 
-    @BeforeEach
-    void cancel() {
-        shard.order(new Instruction.Cancel(shard.auction, "storm"));
-    }
-
     @Test
     void itsBidsOutliveEveryDisk() {
+        cancel();
         for (int validator = 1; validator <= SmallShard.SIZE; validator++) {
             int replaced = validator;
             shard.replaceDisk(replaced);
@@ -35,6 +32,7 @@ class CancelledRefillTest {
 
     @Test
     void aProcessThatHasYetToGetThemSaysSoAndALiarHidesNone() {
+        cancel();
         shard.toFirst = (from, message, deliver) -> deliver.accept(
                 from == 2 && message instanceof HoldingsMessage.LastTips(var auction, var _)
                         ? new HoldingsMessage.LastTips(auction, Optional.of(CertificateBundle.EMPTY))
@@ -51,12 +49,83 @@ class CancelledRefillTest {
 
     @Test
     void whatTooFewPeersHaveKeptCountsAsArchivedAndNotAsEmpty() {
-        shard.toFirst = (from, message, deliver) -> deliver.accept(
-                from >= 4 && message instanceof HoldingsMessage.LastTips(var auction, var _)
-                        ? new HoldingsMessage.LastTips(auction, Optional.empty())
-                        : message);
+        cancel();
+        sayArchived(from -> from >= 4);
         shard.replaceFirstDisk();
         assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
         assertThat(shard.firstHasLeftItToArchives()).isTrue();
+    }
+
+    @Test
+    void itIsCopiedOnceTheArchivesAreBroughtBackEvenAfterARestart() {
+        cancel();
+        sayArchived(from -> from >= 4);
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
+        shard.restart(1);
+        assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
+        assertThat(shard.firstHasLeftItToArchives()).isTrue();
+
+        sayArchived(_ -> false);
+        shard.agenda.runFor(Duration.ofSeconds(20));
+        assertThat(shard.firstHasLeftItToArchives()).isFalse();
+        assertThat(shard.entriesOnDisk(1)).isEqualTo(ENTRIES);
+    }
+
+    @Test
+    void onePeersWordAndTheSilenceOfOthersDoNotArchiveWhatAProcessMissedTheEndOf() {
+        shard.loss = (from, to, _) -> from == 1 || to == 1;
+        cancel();
+        shard.loss = (from, to, _) -> to == 1 && from >= 5;
+        sayArchived(from -> from == 4);
+        shard.restart(1);
+        shard.agenda.runFor(Duration.ofMinutes(1));
+        assertThat(shard.firstHasLeftItToArchives()).isFalse();
+        assertThat(shard.validator(1).isCopying(shard.auction)).isTrue();
+
+        shard.loss = (_, _, _) -> false;
+        assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
+        assertThat(shard.firstHasLeftItToArchives()).isFalse();
+    }
+
+    @Test
+    void whatAnEarlierReleaseLeftOnOneDiskReachesAllEvenIfThatOneComesLate() {
+        cancel();
+        shard.agenda.runFor(Duration.ofSeconds(1));
+        shard.loss = (from, to, _) -> from == SmallShard.SIZE || to == SmallShard.SIZE;
+        IntStream.range(1, SmallShard.SIZE)
+                .forEach(validator ->
+                        shard.restart(validator, "cancelled-checked", "cancelled-earlier", "batch-2", "certificates"));
+        assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
+        shard.restart(1);
+        assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
+        assertThat(shard.entriesOnDisk(1)).isZero();
+
+        shard.loss = (_, _, _) -> false;
+        shard.agenda.runFor(Duration.ofSeconds(40));
+        assertThat(IntStream.range(1, SmallShard.SIZE).map(shard::entriesOnDisk))
+                .containsOnly(ENTRIES);
+    }
+
+    @Test
+    void anUpgradedStoreIsReadyOnlyWithWhatItMissedAndArchivesDoNotHideWhatItHolds() {
+        cancel();
+        shard.agenda.runFor(Duration.ofSeconds(1));
+        sayArchived(from -> from < SmallShard.SIZE);
+        shard.restart(1, "cancelled-checked", "cancelled-earlier", "batch-2", "certificates");
+        assertThat(shard.refillsWithin(Duration.ofSeconds(10))).isTrue();
+        assertThat(shard.entriesOnDisk(1)).isEqualTo(ENTRIES);
+        assertThat(shard.firstHasLeftItToArchives()).isFalse();
+    }
+
+    private void cancel() {
+        shard.order(new Instruction.Cancel(shard.auction, "storm"));
+    }
+
+    private void sayArchived(IntPredicate peers) {
+        shard.toFirst = (from, message, deliver) -> deliver.accept(
+                peers.test(from) && message instanceof HoldingsMessage.LastTips(var auction, var _)
+                        ? new HoldingsMessage.LastTips(auction, Optional.empty())
+                        : message);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.Agenda;
 import gavel.core.NetworkedHost;
 import gavel.core.Peer;
+import gavel.core.Table;
 import gavel.core.TestCluster;
 import gavel.core.Validator;
 import gavel.core.VirtualHost;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Six whole validators in memory, with a quorum of four, and an auction with many batches in each lane. */
 final class SmallShard {
@@ -57,11 +59,12 @@ final class SmallShard {
     private final SigningKey anna = SigningKey.generate(random);
     private final Sealer sealer;
     private final Map<Integer, NetworkedHost> hosts = new TreeMap<>();
+    private final Map<Integer, NavigableMap<byte[], byte[]>> disks = new TreeMap<>();
     private final Map<Integer, Validator> validators = new TreeMap<>();
 
     private SmallShard(Duration close) {
         for (int validator = 1; validator <= SIZE; validator++) {
-            start(validator, Validator::genesis);
+            start(validator, VirtualHost.emptyDisk(), Validator::genesis);
         }
         Listing listing = new Listing("day", close.toNanos(), List.of(Listing.Lot.named("north")));
         auction = listing.id(KEYS.cluster());
@@ -108,7 +111,16 @@ final class SmallShard {
 
     void replaceDisk(int validator) {
         hosts.get(validator).crash();
-        start(validator, _ -> {});
+        start(validator, VirtualHost.emptyDisk(), _ -> {});
+    }
+
+    /** Starts it again on its disk, less these tables. */
+    void restart(int validator, String... lostTables) {
+        hosts.get(validator).crash();
+        start(
+                validator,
+                disks.get(validator),
+                host -> Stream.of(lostTables).forEach(table -> new Table<>(table, byte[].class).delete(host)));
     }
 
     int entriesOnDisk(int validator) {
@@ -136,8 +148,8 @@ final class SmallShard {
         agenda.runFor(Duration.ofSeconds(1));
     }
 
-    private void start(int number, Consumer<NetworkedHost> prepare) {
-        NavigableMap<byte[], byte[]> disk = VirtualHost.emptyDisk();
+    private void start(int number, NavigableMap<byte[], byte[]> disk, Consumer<NetworkedHost> prepare) {
+        disks.put(number, disk);
         Peer self = new Peer(number, 0);
         NetworkedHost host = new NetworkedHost(agenda, random, disk, (to, message) -> send(self, to, message));
         prepare.accept(host);

@@ -36,7 +36,13 @@ final class OwnEntryRoute {
     private record Asked(Digest auction, EntryQuestion question, int bytes, int indexed) {}
 
     /** What the core's thread adds. {@code news} follows on from {@code asked.indexed()}. */
-    private record Granted(Asked asked, String account, List<Digest> unsettled, boolean settled, List<Held> news) {}
+    private record Granted(
+            Asked asked,
+            String account,
+            List<Digest> unsettled,
+            boolean settled,
+            List<Held> news,
+            int cancelledCopies) {}
 
     private final Backend backend;
     private final Self self;
@@ -50,6 +56,7 @@ final class OwnEntryRoute {
     private final Map<Digest, EntryIndex> live = new HashMap<>();
     private final SequencedMap<Digest, EntryIndex> ended = new LinkedHashMap<>();
     private final TimeShares shares = new TimeShares(System::nanoTime);
+    private int cancelledCopies;
 
     OwnEntryRoute(Backend backend) {
         this.backend = backend;
@@ -113,7 +120,8 @@ final class OwnEntryRoute {
                 .ended(auction)
                 .filter(end -> end.stage() == Stage.SETTLED)
                 .isPresent();
-        Granted granted = new Granted(asked, account, unsettled, settled, news);
+        Granted granted = new Granted(
+                asked, account, unsettled, settled, news, backend.validator().cancelledCopies());
         onThread(request, asked.bytes(), () -> request.replyEncoded(request.encode(answer(granted))));
     }
 
@@ -135,6 +143,10 @@ final class OwnEntryRoute {
         Digest auction = granted.asked().auction();
         EntryQuestion question = granted.asked().question();
         live.keySet().retainAll(granted.unsettled());
+        if (granted.cancelledCopies() > cancelledCopies) {
+            cancelledCopies = granted.cancelledCopies();
+            ended.clear();
+        }
         if (granted.unsettled().contains(auction)) {
             // This serves every account, so it is charged to none.
             EntryIndex index = live.computeIfAbsent(auction, this::emptyIndex);

@@ -1,0 +1,119 @@
+package gavel.core.refill;
+
+import gavel.core.Host;
+import gavel.core.Self;
+import gavel.core.fetch.Fetcher;
+import gavel.core.lane.CancelledLanes;
+import gavel.core.message.HoldingsMessage.AskLastTips;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.Cluster;
+import gavel.protocol.lane.BatchCertificate;
+import gavel.protocol.lane.CertificateBundle;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the peers' highest certificates in one cancelled auction, and fetches the batches under them. */
+final class CancelledCopy {
+    private final Self self;
+    private final Digest auction;
+    private final BitSet told = new BitSet();
+    private final BitSet archivedBy = new BitSet();
+    private final BitSet checking = new BitSet();
+    private final List<BatchCertificate> certified = new ArrayList<>();
+    private @Nullable CancelledLanes lanes;
+    private int fetchingFor;
+    private int copiedFrom;
+
+    CancelledCopy(Self self, Digest auction) {
+        this.self = self;
+        this.auction = auction;
+    }
+
+    /** How many peers have shown their certificates. */
+    int told() {
+        return told.cardinality();
+    }
+
+    /** For how many of those the disk has every batch. */
+    int copiedFrom() {
+        return copiedFrom;
+    }
+
+    int archivedBy() {
+        return archivedBy.cardinality();
+    }
+
+    boolean haveAllTheLivingAnswered() {
+        return self.liveness().living().stream()
+                .allMatch(peer -> peer == self.validator() || told.get(peer) || archivedBy.get(peer));
+    }
+
+    boolean isFetching() {
+        return lanes != null;
+    }
+
+    /** Whether all that is left to fetch are batches which so many peers have said that they lack. */
+    boolean isLackedBy(int peers) {
+        return lanes != null && lanes.isLackedBy(peers);
+    }
+
+    void ask() {
+        self.host()
+                .send(
+                        Fetcher.others(self).stream()
+                                .filter(peer -> !told.get(peer.validator()))
+                                .toList(),
+                        new AskLastTips(auction));
+    }
+
+    void fetch() {
+        fetchingFor = told();
+        lanes = new CancelledLanes(self, auction, List.copyOf(certified));
+    }
+
+    /** Ends the fetching if it has all that it sought, and says whether it had. */
+    boolean endIfWhole() {
+        if (lanes == null || !lanes.isWhole()) {
+            return false;
+        }
+        copiedFrom = fetchingFor;
+        lanes = null;
+        return true;
+    }
+
+    void stopFetching() {
+        Optional.ofNullable(lanes).ifPresent(CancelledLanes::stop);
+        lanes = null;
+    }
+
+    void onTips(int sender, Optional<CertificateBundle> tips) {
+        if (!told.get(sender) && !checking.get(sender)) {
+            tips.ifPresentOrElse(bundle -> check(sender, bundle), () -> archivedBy.set(sender));
+        }
+    }
+
+    void onBatches(int sender, LaneMessage.Batches batches) {
+        if (lanes != null) {
+            lanes.onBatches(sender, batches);
+        }
+    }
+
+    private void check(int sender, CertificateBundle tips) {
+        Cluster cluster = self.cluster();
+        int shard = self.shard();
+        checking.set(sender);
+        self.host().work(Host.Priority.BACKGROUND, () -> tips.verify(cluster, auction, shard), sound -> {
+            checking.clear(sender);
+            if (sound) {
+                told.set(sender);
+                archivedBy.clear(sender);
+                certified.addAll(
+                        CancelledLanes.highest(tips.certificates(cluster)).certificates(cluster));
+            }
+        });
+    }
+}
