@@ -14,6 +14,6 @@ free text was left out or split, and refuses the row if that reads too and gives
 refuses `north;10;2000` under `lot;reserve;deposit;lowest`, which is just as ordinary, so only free text is taken to be left out in the middle.
 
 **Cost.** A remark typed after the last column now needs a heading or a separator in the header. `north,100,500` under four headings must end with a comma.
-A row of the right width is taken as written: nothing in `north,12,50` under `lot,amount,deposit` shows a slip.
+[Rows of the right width](bug-split-amount-fills-row.md) and [lines that end in a separator](bug-closing-separator.md) were mended later.
 
 **Test.** `TypedTextTest.aRowWithTwoReadingsIsRefused` and `anOrdinaryRowIsRead`.

@@ -14,4 +14,7 @@ if, without its quotes, two of its lines would each be a valid row.
 **The second try was incomplete.** An independent model tester of the fix showed three files that still lost rows: the quote closed in another column, a row was short, or the quote opened in the header.
 Lines of any width now count, and so does the header. A sound note of several lines is refused if it holds a separator and two of its lines read as rows, since no reader can tell it from the slip.
 
+**So was the third.** Another independent model tester credited one account with the next one's 2,000.00: taking the quotes out also split a sound `"Wind, Inc."`, so that line did not read as a row.
+Now only the cells of several lines are split. A line also counts as a row if it has the header's width and a figure, so a second mistake in it does not hide the first.
+
 **Test.** `TypedTextTest.aQuoteThatTakesInOtherRowsIsRefused`.

@@ -17,18 +17,39 @@ final class Alignment {
     private static final Pattern SPLIT_AMOUNT = Pattern.compile(
             "(?i)(€|EUR)? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(\\.[0-9]+)?) ?(€|EUR)?");
 
+    /** Two whole numbers are also what the most ordinary row holds. These are odd as two, and usual as one. */
+    private static final Pattern LIKELY_ONE_AMOUNT = Pattern.compile("[^,]*,([0-9]{3}\\.[0-9]+|000?)[^0-9.]*");
+
+    private static final Pattern HAS_CENTS = Pattern.compile("\\.[0-9]");
+
+    private static final Pattern FIGURE = Pattern.compile("[^ 0-9]*[0-9][^ ]*( [^ ]+)?");
+
     private final char separator;
     private final List<String> headings;
     private final Map<String, Integer> columns;
     private final Predicate<Row> reads;
     private final int named;
 
-    Alignment(char separator, List<String> headings, Map<String, Integer> columns, Predicate<Row> reads) {
+    /** The width of a whole row that ends with a separator. */
+    private final int closedWidth;
+
+    private final boolean hasShortRows;
+
+    Alignment(
+            char separator,
+            List<String> headings,
+            Map<String, Integer> columns,
+            Predicate<Row> reads,
+            List<Grid.Line> body) {
         this.separator = separator;
         this.headings = headings;
         this.columns = columns;
         this.reads = reads;
         this.named = filled(headings);
+        boolean onlyRowsAreClosed = body.stream().allMatch(Alignment::isClosed)
+                && body.stream().anyMatch(line -> line.cells().size() > headings.size());
+        this.closedWidth = Math.max(headings.size(), onlyRowsAreClosed ? named + 1 : 0);
+        this.hasShortRows = body.stream().anyMatch(line -> missing(line) > 0);
     }
 
     /** For faults that explain why a line cannot be read. */
@@ -54,19 +75,34 @@ final class Alignment {
         }
     }
 
+    /** A line with a mistake of its own is a row too, if it has the header's width and a figure. */
     private Stream<Grid.Line> swallowed(Grid.Line line) {
-        return line.unquoted().stream().filter(inner -> reads.test(new Row(inner, columns)));
+        return line.unquoted().stream()
+                .filter(inner -> reads.test(new Row(inner, columns))
+                        || (inner.cells().size() >= named
+                                && inner.cells().stream()
+                                        .skip(1)
+                                        .map(Grid.Cell::text)
+                                        .anyMatch(FIGURE.asMatchPredicate())));
     }
 
     /** For a row that has been read, and so knows what each column holds. */
     void checkOneReading(Grid.Line line, Row row) {
-        int missing = named - line.cells().size();
+        int missing = missing(line);
         int extra = Math.max(line.cells().size() - headings.size(), filled(line) - named);
         if (missing > 0 && separator == ',') {
             splitAmount(line, row).ifPresent(amount -> {
                 throw new IllegalArgumentException(
                         ("it has fewer cells than the header, so %s may be one amount or two:"
-                                        + " put one in quotes, or end the row with a comma for each empty cell")
+                                        + " put one in quotes, or write the first of two with its cents and"
+                                        + " end the row with a comma for each empty cell")
+                                .formatted(Texts.quote(amount)));
+            });
+        }
+        if (missing <= 0 && separator == ',') {
+            splitAmountThatFillsTheRow(line, row).ifPresent(amount -> {
+                throw new IllegalArgumentException(
+                        "%s may be one amount or two: put one in quotes, or write the first of two with its cents"
                                 .formatted(Texts.quote(amount)));
             });
         }
@@ -79,13 +115,47 @@ final class Alignment {
         }
     }
 
+    private int missing(Grid.Line line) {
+        return (isClosed(line) ? closedWidth : named) - line.cells().size();
+    }
+
+    private static boolean isClosed(Grid.Line line) {
+        return line.cells().getLast().text().isEmpty();
+    }
+
     private Optional<String> splitAmount(Grid.Line line, Row row) {
         int last = row.values().stream().mapToInt(Integer::intValue).max().orElse(0);
         return IntStream.rangeClosed(0, last)
                 .filter(i -> row.amounts().containsKey(i) || !row.values().contains(i))
-                .mapToObj(i -> line.cell(i).text() + "," + line.cell(i + 1).text())
+                .mapToObj(i -> joined(line, i))
                 .filter(SPLIT_AMOUNT.asMatchPredicate())
                 .findFirst();
+    }
+
+    /**
+     * A row that leaves off its last cell and splits an amount has the header's width. It takes a second sign to tell it
+     * from a sound one: the look of the amount, or another row that leaves cells off.
+     */
+    private Optional<String> splitAmountThatFillsTheRow(Grid.Line line, Row row) {
+        return row.amounts().keySet().stream()
+                .sorted()
+                .filter(i -> SPLIT_AMOUNT.matcher(joined(line, i)).matches()
+                        && !HAS_CENTS.matcher(line.cell(i).text()).find())
+                .filter(i -> hasShortRows
+                        || LIKELY_ONE_AMOUNT.matcher(joined(line, i)).matches()
+                        || (row.amounts().containsKey(i + 1)
+                                && line.cell(i + 1).text().matches("0[0-9].*")))
+                .filter(i -> {
+                    Map<String, Integer> shifted = new HashMap<>(columns);
+                    shifted.replaceAll((_, column) -> column <= i ? column : column + 1);
+                    return reads.test(new Row(line, shifted));
+                })
+                .map(i -> joined(line, i))
+                .findFirst();
+    }
+
+    private static String joined(Grid.Line line, int first) {
+        return line.cell(first).text() + "," + line.cell(first + 1).text();
     }
 
     /**

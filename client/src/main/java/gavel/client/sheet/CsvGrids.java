@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -74,14 +75,27 @@ final class CsvGrids {
         if (tall.stream().noneMatch(cell -> cell.contains(separator))) {
             return new Grid.Line(row.getRecordNumber(), cells);
         }
-        List<Grid.Line> unquoted = String.join(separator, row.values())
-                .lines()
-                .map(line -> new Grid.Line(
-                        row.getRecordNumber(),
-                        Stream.of(line.split(separator, -1)).map(Grid.Cell::of).toList()))
-                .filter(line -> line.cells().size() > 1)
+        return new Grid.Line(row.getRecordNumber(), cells, unquoted(row, separator));
+    }
+
+    /** Only the cells of several lines lose their quotes. The others are sound, whatever they hold. */
+    private static List<Grid.Line> unquoted(CSVRecord row, String separator) {
+        List<List<Grid.Cell>> lines = new ArrayList<>(List.of(new ArrayList<>()));
+        for (String cell : row) {
+            String[] parts = cell.split("\r\n|\r|\n", -1);
+            for (int i = 0; i < parts.length; i++) {
+                if (i > 0) {
+                    lines.add(new ArrayList<>());
+                }
+                Stream.of(parts.length == 1 ? parts : parts[i].split(separator, -1))
+                        .map(Grid.Cell::of)
+                        .forEach(lines.getLast()::add);
+            }
+        }
+        return lines.stream()
+                .filter(cells -> cells.size() > 1)
+                .map(cells -> new Grid.Line(row.getRecordNumber(), cells))
                 .toList();
-        return new Grid.Line(row.getRecordNumber(), cells, unquoted);
     }
 
     /** Within a line, text after a closing quote does no harm. Across lines, that quote was meant to open another cell. */

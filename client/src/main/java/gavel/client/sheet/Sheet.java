@@ -119,7 +119,7 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         List<String> mistakes = new ArrayList<>();
         Optional<Alignment> alignment = header.grid()
                 .separator()
-                .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads));
+                .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads, lines));
         alignment.ifPresent(text -> {
             try (Stream<Grid.Line> head = header.grid().lines().get()) {
                 head.limit(header.number()).forEach(text::checkHead);

@@ -23,11 +23,23 @@ class TypedTextTest {
             lot;note;amount;/a;orders 17;18;150,00        | row 2: it has more cells than the header
             lot;note;amount;deposit/a;orders 17;18;150;   | row 2: it has more cells than the header
             lot,note,amount,balance/b,,1,2/a,150.00,98000 | row 3: it has fewer cells than the header
+            lot;note;amount;sum;/b;;1;2;/a;150;98000;     | row 3: it has fewer cells than the header
+            lot;note;amount;sum/b;;1;2;/a;150;98000;      | row 3: it has fewer cells than the header
+            lot,amount,deposit,note,/a,12,50,             | "12,50" may be one amount or two
             lot;reference;amount;deposit/a;150;500        | row 2: it has fewer cells than the header
             lot;x;y;amount;z;w/a;150;7;9                  | row 2: it has fewer cells than the header
             lot,amount,deposit,reference/a,1,200.00       | "1,200.00" may be one amount or two
             lot,amount,deposit,reference/a,12,50          | "12,50" may be one amount or two
             lot,mw,amount,note,by/a,2,5,100               | "2,5" may be one amount or two
+            lot,amount,deposit/a,1,200.00                 | "1,200.00" may be one amount or two
+            lot,amount,note/b,5.00,rent/a,€1,200.50       | row 3: "€1,200.50" may be one amount or two
+            lot,amount,deposit,reference/a,1,200.00,      | "1,200.00" may be one amount or two
+            lot,amount,deposit,reference/a,90,2,500.00    | "2,500.00" may be one amount or two
+            lot,amount,note/a,12,000                      | "12,000" may be one amount or two
+            lot,amount,note/a,12,00 €                     | "12,00 €" may be one amount or two
+            lot,amount,deposit/a,1,050                    | "1,050" may be one amount or two
+            lot,amount,deposit/b,980/a,1,200              | row 3: "1,200" may be one amount or two
+            lot,amount,reference/a,12,50/b,13             | row 2: "12,50" may be one amount or two
             """)
     void aRowWithTwoReadingsIsRefused(String lines, String message) {
         assertThatThrownBy(() -> read(lines)).hasMessageContaining(message);
@@ -40,10 +52,20 @@ class TypedTextTest {
             lot;amount;deposit;reference/a;98;500      | a 98.00 500.00
             lot,amount,deposit,reference/a,98,2000     | a 98.00 2000.00
             lot,amount,deposit,reference/a,12,50,      | a 12.00 50.00
+            lot,amount,deposit/a,12,50/b,100,500       | a 12.00 50.00 b 100.00 500.00
+            lot,amount,deposit/a,1.00,200.00/b,2       | a 1.00 200.00 b 2.00 -
+            lot,amount,deposit/a,12.00,50/b,2          | a 12.00 50.00 b 2.00 -
+            lot,amount,deposit/a,"1,200.00",           | a 1200.00 -
+            lot,amount,reference/a,98,001              | a 98.00 -
+            lot,hour,amount,deposit/a,7,150.00,500.00  | a 150.00 500.00
+            deposit,amount,lot/9,100.00,a              | a 100.00 9.00
             lot,note,amount,balance/a,March,98         | a 98.00 -
             lot;amount;note;deposit/a;98;March         | a 98.00 -
             lot;note;amount/a;17;98;                   | a 98.00 -
             lot;note;amount;/a;17;98                   | a 98.00 -
+            lot;note;amount;sum;/a;17;98;500;/b;3;4;;  | a 98.00 - b 4.00 -
+            lot;note;amount;sum/a;17;98;/b;3;4;        | a 98.00 - b 4.00 -
+            lot,note,amount/a,"Dock 4, Kiel/rear, up",98 | a 98.00 -
             lot;amount;/a;98;ask Tuesday               | a 98.00 -
             lot;amount/a;98,-                          | a 98.00 -
             lot;amount/a;1.000,-                       | a 1000.00 -
@@ -68,6 +90,10 @@ class TypedTextTest {
             lot;amount;"note/a;1;/b;2;pipe 12"/c;3;                  | row 1
             lot;amount;note;by/a;1;"peak/"b";2                       | row 2
             lot;note;amount/a;";1/b;";2                              | row 2
+            lot,note,by,amount/a,",Hydro,1/b,","Wind, Inc.",2        | row 2
+            lot,amount,note/a,"1.234,50","/b,20,"                    | row 2
+            lot;note;amount/a;";1O.00/b;";2                          | row 2
+            lot;amount;note/a;1;"/b;1.234;"                          | row 2
             """)
     void aQuoteThatTakesInOtherRowsIsRefused(String lines, String row) {
         assertThatThrownBy(() -> read(lines)).hasMessageContainingAll(row, "opens a quote");

@@ -1,0 +1,22 @@
+# An amount with a comma filled the column that its row had left off
+
+**Found by** the model that fixed [ragged rows](bug-ragged-row.md), as what that fix left.
+
+**How it showed.** `north,1,200.00` under `lot,reserve,deposit` sealed a reserve of 1.00, with a deposit of 200.00.
+
+**Cause.** Only a row of the wrong width was tried in a second reading. One cell too many and one too few make the right width.
+
+**Fix.** A full row between commas is refused if an amount without cents and the next cell make one amount, the row also reads that way, and there is a second sign:
+
+| sign | example |
+| --- | --- |
+| the second cell has three digits and cents, where the first has none | `1,200.00` |
+| it is `00` or `000`, or an amount with a leading zero | `12,00`, `1,000`, `1,050` |
+| another row of the file leaves cells off | `north,980` above `south,1,200` |
+
+**What cannot be told.** `north,12,50` under `lot,amount,deposit`, in a file whose rows are all whole, is byte for byte what a spreadsheet saves for 12 and 50.
+Refusing it would refuse the most ordinary file there is, so it is read as two cells.
+
+**Cost.** A sound `north,12,100.50` is refused, until its 12 is written as `12.00`.
+
+**Test.** `TypedTextTest.aRowWithTwoReadingsIsRefused` and `anOrdinaryRowIsRead`.
