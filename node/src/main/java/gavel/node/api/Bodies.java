@@ -1,17 +1,20 @@
 package gavel.node.api;
 
+import gavel.node.net.Caller;
 import gavel.node.net.Incoming;
 import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
  * Reads request bodies. Large ones share a budget and have a deadline, so that slow senders cannot fill the heap. When
- * the budget is spent, the body that has been arriving for longest gives way, so they cannot keep out a quick sender
- * either. Small ones have neither limit: the server bounds their number. A body that has arrived is charged to its
- * connection.
+ * the budget is spent, the body that has been arriving for longest gives way, and a stranger's first, so they cannot
+ * keep out a quick sender either. Small ones have neither limit: the server bounds their number. A body that has arrived
+ * is charged to its connection.
  */
 final class Bodies {
     private static final int SMALL_BYTES = 4096;
@@ -23,7 +26,9 @@ final class Bodies {
     /** The bytes of each large body that is arriving, oldest first. */
     private final SequencedMap<Reading, Integer> charges = new LinkedHashMap<>();
 
+    private final SequencedSet<Reading> ofStrangers = new LinkedHashSet<>();
     private long chargedBytes;
+    private long strangersBytes;
 
     /** @param limit the rule that a larger body breaks */
     Bodies(int mostBytes, String limit, int budgetBytes) {
@@ -40,15 +45,23 @@ final class Bodies {
     private synchronized void charge(Reading reading, int bytes) {
         charges.merge(reading, bytes, Integer::sum);
         chargedBytes += bytes;
+        if (reading.isStrangers) {
+            ofStrangers.add(reading);
+            strangersBytes += bytes;
+        }
         while (chargedBytes > budgetBytes) {
-            Reading oldest = charges.firstEntry().getKey();
+            Reading oldest = Caller.strangersGiveWay(strangersBytes, budgetBytes)
+                    ? ofStrangers.getFirst()
+                    : charges.firstEntry().getKey();
             release(oldest);
             oldest.request.onLoop(() -> oldest.refuse(Problem.Kind.BUSY, "too many large requests are arriving"));
         }
     }
 
     private synchronized void release(Reading reading) {
-        chargedBytes -= Objects.requireNonNullElse(charges.remove(reading), 0);
+        int bytes = Objects.requireNonNullElse(charges.remove(reading), 0);
+        chargedBytes -= bytes;
+        strangersBytes -= ofStrangers.remove(reading) ? bytes : 0;
     }
 
     private final class Reading implements Incoming.BodyReader {
@@ -57,6 +70,7 @@ final class Bodies {
         private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         private Runnable cancelDeadline = () -> {};
         private int charged;
+        private boolean isStrangers;
         private boolean stopped;
 
         Reading(Request request, Consumer<byte[]> then) {
@@ -75,11 +89,12 @@ final class Bodies {
             } else if (size <= SMALL_BYTES) {
                 body.writeBytes(part);
             } else {
-                charge(this, size - charged);
                 if (charged == 0) {
+                    isStrangers = request.caller().isStranger();
                     cancelDeadline = request.after(
                             DEADLINE_MS, () -> refuse(Problem.Kind.TOO_SLOW, "a body must arrive within 30 seconds"));
                 }
+                charge(this, size - charged);
                 charged = size;
                 body.writeBytes(part);
             }

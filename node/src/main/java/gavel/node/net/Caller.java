@@ -48,6 +48,11 @@ public final class Caller {
         return ServerLoop.of(http).flatMap(loop -> loop.caller(http.request().connection()));
     }
 
+    /** Whether strangers that hold so much of something must give way first. They have the same part of it as of the places. */
+    public static boolean strangersGiveWay(long heldByStrangers, long most) {
+        return heldByStrangers > most / ConnectionTable.PARTS_FOR_STRANGERS;
+    }
+
     /** No other connection to this process has had it. */
     public long id() {
         return id;
@@ -80,6 +85,11 @@ public final class Caller {
     /** Whether a receipt would tell anything new of it. */
     public boolean isUnknown() {
         return !hadReceipt && provedKey.isEmpty();
+    }
+
+    /** Whether it is unknown, or past its account's share of the known places. */
+    public boolean isStranger() {
+        return isUnknown() || !table.isKnown(this);
     }
 
     public void gotReceipt(VerifyingKey bidder) {

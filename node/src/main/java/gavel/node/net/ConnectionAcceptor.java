@@ -55,6 +55,9 @@ final class ConnectionAcceptor implements AutoCloseable {
     private final Set<Caller> callers = ConcurrentHashMap.newKeySet();
     private final Map<Ends, Caller> httpCallers = new ConcurrentHashMap<>();
 
+    /** Vert.x cannot move a connection that becomes known, so strangers take turns on its threads too. */
+    private final Map<EventLoop, StrangerGate.Turns> httpTurns = new ConcurrentHashMap<>();
+
     /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
     ConnectionAcceptor(Site site, long maxConnections, Function<Caller, ChannelHandler> framed) {
         this.table = new ConnectionTable<>(maxConnections, Caller::address);
@@ -78,8 +81,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
-        var turns = new StrangerGate.Turns(
-                turnsOn(loop, Runnable::run, Integer.MAX_VALUE), turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
+        var turns = StrangerGate.Turns.on(loop);
         loop.execute(() -> Niceness.raise(NICENESS));
         return new ChannelInboundHandlerAdapter() {
             @Override
@@ -147,9 +149,11 @@ final class ConnectionAcceptor implements AutoCloseable {
                 SocketAddress.inetSocketAddress((InetSocketAddress) channel.localAddress()));
         httpCallers.put(ends, caller);
         var _ = channel.closeFuture().addListener(_ -> httpCallers.remove(ends, caller));
-        caller.execute(() -> caller.moveTo(http.childGroup().next(), () -> {
+        EventLoop loop = http.childGroup().next();
+        caller.execute(() -> caller.moveTo(loop, () -> {
             // A tick answers many requests at once, and those of one connection then share a system call.
             channel.pipeline()
+                    .addFirst(new StrangerGate(caller, httpTurns.computeIfAbsent(loop, StrangerGate.Turns::on)))
                     .addLast(
                             new FirstWriteError(),
                             new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true),

@@ -20,7 +20,7 @@ final class ConnectionTable<C> {
     private static final int PARTS_FOR_HANDSHAKES = 16;
 
     /** This part is always left to strangers, so that a newcomer lasts long enough to become known. */
-    private static final int PARTS_FOR_STRANGERS = 4;
+    static final int PARTS_FOR_STRANGERS = 4;
 
     private final long most;
     private final Function<C, Object> address;
@@ -41,6 +41,10 @@ final class ConnectionTable<C> {
 
     synchronized int known() {
         return receipted.size() + proved.size();
+    }
+
+    synchronized boolean isKnown(C connection) {
+        return receipted.contains(connection) || proved.contains(connection);
     }
 
     /** Returns the connection that must be closed to make room, if one must. */

@@ -33,6 +33,10 @@ final class Groups<M> {
         return byMember.size();
     }
 
+    boolean contains(M member) {
+        return byMember.containsKey(member);
+    }
+
     /** Adds a member that is in no group, and returns the size of its group. */
     int add(Object key, M member) {
         Group group = byKey.computeIfAbsent(key, Group::new);

@@ -5,14 +5,15 @@ import io.vertx.core.Future;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds something that clients make the server hold, and that their protocols limit only for each connection. Past the bound the
- * connection that has held the most for the longest is closed. An honest client holds little or holds it briefly, so
- * neither one greedy connection nor a crowd of slow ones can keep it out. Safe for any thread.
+ * connection that has held the most for the longest is closed, and a stranger's first. An honest client holds little or holds
+ * it briefly, so neither one greedy connection nor a crowd of slow ones can keep it out. Safe for any thread.
  */
 final class Quota {
     /** An honest client whose long polls overlap is never without one, and is no worse for that. */
@@ -61,8 +62,13 @@ final class Quota {
         if (total <= most) {
             return Optional.empty();
         }
+        List<Map.Entry<Caller, Holding>> strangers = held.entrySet().stream()
+                .filter(entry -> entry.getKey().isStranger())
+                .toList();
+        long ofStrangers =
+                strangers.stream().mapToLong(entry -> entry.getValue().amount()).sum();
         Caller greediest = Collections.max(
-                        held.entrySet(),
+                        Caller.strangersGiveWay(ofStrangers, most) ? strangers : held.entrySet(),
                         Comparator.comparingDouble(entry -> entry.getValue().burden(nowNs)))
                 .getKey();
         forget(greediest);

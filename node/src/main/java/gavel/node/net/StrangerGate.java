@@ -3,24 +3,34 @@ package gavel.node.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Stands before TLS while a connection is on the strangers' thread, and passes on what arrives only in its turn. A
+ * Stands before TLS on whichever thread has a stranger's connection, and passes on what arrives only in its turn. A
  * connection's first bytes have a queue of their own, so a newcomer waits for other newcomers and not for a flood.
  */
 final class StrangerGate extends ChannelInboundHandlerAdapter {
     /** Enough for a handshake, a proof and a few bids. */
     private static final int NEWCOMER_BYTES = 4 << 10;
 
-    /** The queues of one strangers' thread. In each, addresses take turns. */
-    record Turns(FairQueue newcomers, FairQueue others) {}
+    /** The queues of one thread. In each, addresses take turns. */
+    record Turns(FairQueue newcomers, FairQueue others) {
+        static Turns on(EventLoop loop) {
+            return new Turns(
+                    ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE),
+                    ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
+        }
+    }
 
     private final Queue<ByteBuf> unread = new ArrayDeque<>(2);
     private final Caller caller;
     private final Turns turns;
     private long passedBytes;
+
+    /** Vert.x stops reading too, and must then be the one to resume. */
+    private boolean stoppedReading;
 
     StrangerGate(Caller caller, Turns turns) {
         this.caller = caller;
@@ -38,11 +48,17 @@ final class StrangerGate extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (unread.isEmpty() && !caller.isUnknown()) {
+            context.pipeline().remove(this);
+            context.fireChannelRead(bytes);
+            return;
+        }
         unread.add((ByteBuf) bytes);
         if (unread.size() == 1) {
             FairQueue queue = passedBytes < NEWCOMER_BYTES ? turns.newcomers() : turns.others();
             queue.offer(caller.address(), 1, () -> pass(context));
         } else {
+            stoppedReading |= context.channel().config().isAutoRead();
             context.channel().config().setAutoRead(false);
         }
     }
@@ -60,7 +76,10 @@ final class StrangerGate extends ChannelInboundHandlerAdapter {
 
     private void pass(ChannelHandlerContext context) {
         if (!unread.isEmpty()) {
-            context.channel().config().setAutoRead(true);
+            if (stoppedReading) {
+                stoppedReading = false;
+                context.channel().config().setAutoRead(true);
+            }
             while (!unread.isEmpty()) {
                 passedBytes += unread.element().readableBytes();
                 context.fireChannelRead(unread.remove());

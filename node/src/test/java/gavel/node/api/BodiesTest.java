@@ -58,6 +58,37 @@ class BodiesTest {
     }
 
     @Test
+    void strangersGiveWayToAnAccountThatBeganBeforeThem(@TempDir Path folder) throws Exception {
+        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+        Bodies bodies = new Bodies(BYTES, "too large", 3 * BYTES / 2);
+        AtomicInteger begun = new AtomicInteger();
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
+        int port = site.endpoint(site.self()).apiPort();
+        try (HttpsServer server = new HttpsServer(site)) {
+            server.listen(
+                    router -> router.route().handler(http -> {
+                        Request request = new Request(new HttpIncoming(http), Map.of());
+                        if (begun.get() == 0) {
+                            request.caller().proved(LocalRoster.EXCHANGE.verifyingKey());
+                        }
+                        bodies.read(request, _ -> request.replyEmpty());
+                        request.onLoop(begun::incrementAndGet);
+                    }),
+                    _ -> {});
+            try (Socket account = tls.getSocketFactory().createSocket(site.listenHost(), port);
+                    Socket stranger = tls.getSocketFactory().createSocket(site.listenHost(), port)) {
+                post(account, BYTES - 1);
+                await("the account's has begun", () -> begun.get() == 1);
+                post(stranger, BYTES - 1);
+                assertThat(status(stranger)).isEqualTo("HTTP/1.1 503");
+                account.getOutputStream().write('x');
+                assertThat(status(account)).isEqualTo("HTTP/1.1 204");
+            }
+        }
+    }
+
+    @Test
     void neitherATimerNorAQueueKeepsTheBodyOfARequestThatIsAnswered(@TempDir Path folder) throws Exception {
         Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
         Bodies bodies = new Bodies(BYTES, "too large", BYTES);

@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class HttpsServerTest {
@@ -50,7 +49,6 @@ class HttpsServerTest {
     private final Vertx vertx = Vertx.vertx();
     private final AtomicInteger arrived = new AtomicInteger();
     private final Set<HttpClientConnection> closed = ConcurrentHashMap.newKeySet();
-    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private Site site;
     private HttpsServer server;
     private HttpClientAgent agent;
@@ -63,7 +61,6 @@ class HttpsServerTest {
         server.listen(
                 router -> router.route().handler(http -> {
                     arrived.incrementAndGet();
-                    threads.add(Thread.currentThread());
                     if (http.request().path().equals("/refused")) {
                         http.response().setStatusCode(404).end();
                     } else if (http.request().path().equals("/prove")) {
@@ -159,22 +156,30 @@ class HttpsServerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an account that speaks HTTP shares its thread with strangers, who can keep it busy",
-            withExceptions = AssertionError.class)
-    void anAccountIsServedByAThreadThatServesNoStranger() {
-        for (int i = 0; i < Runtime.getRuntime().availableProcessors(); i++) {
-            HttpClientConnection stranger = connect();
-            finish(request(stranger, HttpMethod.GET, "/refused"));
-            stranger.close().await();
-        }
-        Set<Thread> ofStrangers = Set.copyOf(threads);
+    void strangersGiveWayToAnAccountThatHoldsMoreThanAnyOfThem() throws Exception {
         HttpClientConnection account = connect();
-        finish(request(account, HttpMethod.GET, "/prove"));
-        threads.clear();
+        assertThat(finish(request(account, HttpMethod.GET, "/prove"))).isEqualTo(200);
+        int held = 3 * MOST_UNFINISHED / 4 - 1;
+        List<HttpClientRequest> requests =
+                IntStream.range(0, held).mapToObj(_ -> begin(account, "/read")).toList();
+        await("they arrive", () -> arrived.get() > held);
+        HttpClientConnection stranger = connect();
+        IntStream.rangeClosed(held, MOST_UNFINISHED).forEach(_ -> begin(stranger, "/read"));
 
-        finish(request(account, HttpMethod.POST, "/refused"));
-        assertThat(threads).doesNotContainAnyElementsOf(ofStrangers);
+        await("one is closed", () -> !closed.isEmpty());
+        assertThat(closed).containsExactly(stranger);
+        assertThat(requests).allMatch(request -> finish(request) == 200);
+    }
+
+    @Test
+    void anAccountThatHoldsEverythingGivesWayToAStranger() throws Exception {
+        HttpClientConnection account = connect();
+        assertThat(finish(request(account, HttpMethod.GET, "/prove"))).isEqualTo(200);
+        IntStream.range(0, MOST_UNFINISHED).forEach(_ -> begin(account, "/read"));
+        await("they arrive", () -> arrived.get() > MOST_UNFINISHED);
+
+        assertThat(finish(begin(connect(), "/read"))).isEqualTo(200);
+        await("the account's connection is closed", () -> closed.contains(account));
     }
 
     @Test
