@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -68,17 +67,11 @@ final class Ready extends ClusterAction {
         List<Heard> heard = Futures.await(Futures.all(asked));
         List<Readiness> processes =
                 heard.stream().map(process -> explained(process, heard)).toList();
-        int ready = fewest(cluster, processes, process -> process.state().equals(READY));
+        int ready = fewest(processes, process -> process.state().equals(READY));
         int largeEnough = fewest(
-                cluster,
                 processes,
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
         int spare = ready - cluster.quorum();
-        int working =
-                fewest(cluster, processes, process -> List.of(READY, REFILLING).contains(process.state()));
-        String shortfall = working >= cluster.quorum()
-                ? "it works only with some that are still refilling"
-                : "no auction can be opened, and bids may get no receipts";
         // A cluster that is not ready anyway may have too few validators up to say whether it has handed over.
         Futures.await(
                         spare >= 0
@@ -105,15 +98,44 @@ final class Ready extends ClusterAction {
                 new Shown(ready, cluster.quorum(), Limits.ENTRIES_PER_SHARD, largeEnough, processes),
                 report,
                 processes,
-                "%d of %d validators are ready, and %d are needed: %s. A shard takes %,d entries, and %d have the memory and cores for that."
+                "%d of %d validators are ready, and %d are needed: %s. A shard takes %,d entries, and %d have the memory and cores for that.%s"
                         .formatted(
                                 ready,
                                 cluster.size(),
                                 cluster.quorum(),
-                                spare >= 0 ? spare + " to spare" : shortfall,
+                                spare >= 0 ? spare + " to spare" : shortfall(cluster.quorum(), processes),
                                 Limits.ENTRIES_PER_SHARD,
-                                largeEnough));
+                                largeEnough,
+                                lowerLimit(cluster.quorum(), processes)));
         return spare >= 0 ? Exit.OK : Exit.UNAVAILABLE;
+    }
+
+    /** What still works, though no quorum is ready. */
+    static String shortfall(int quorum, List<Readiness> processes) {
+        Predicate<List<String>> areAQuorum =
+                states -> fewest(processes, process -> states.contains(process.state())) >= quorum;
+        if (areAQuorum.test(List.of(READY, REFILLING))) {
+            return "it works only with some that are still refilling";
+        }
+        return areAQuorum.test(List.of(READY, REFILLING, Health.SHORT_OF_MEMORY))
+                ? "bids may get no receipts until an auction ends, and one opens only if a quorum has the memory for its bids"
+                : "no auction can be opened, and bids may get no receipts";
+    }
+
+    /** A sentence on the most that a quorum's heaps hold in every shard, if that is less than a shard's limit. */
+    static String lowerLimit(int quorum, List<Readiness> processes) {
+        return processes.stream()
+                .flatMap(process -> process.capacity().map(Capacity::entries).stream())
+                .filter(entries -> fewest(
+                                processes,
+                                process -> process.capacity()
+                                        .filter(capacity -> capacity.entries() >= entries)
+                                        .isPresent())
+                        >= quorum)
+                .max(Integer::compare)
+                .filter(entries -> entries < Limits.ENTRIES_PER_SHARD)
+                .map(" With the heaps that they have, it takes only %,d."::formatted)
+                .orElse("");
     }
 
     /** Asks twice, so that the handshake does not count against the clock. */
@@ -184,8 +206,10 @@ final class Ready extends ClusterAction {
     }
 
     /** How many processes pass, in the shard that has fewest. */
-    private static int fewest(Cluster cluster, List<Readiness> processes, Predicate<Readiness> passes) {
-        return IntStream.range(0, cluster.shards())
+    private static int fewest(List<Readiness> processes, Predicate<Readiness> passes) {
+        return processes.stream()
+                .mapToInt(Readiness::shard)
+                .distinct()
                 .map(shard -> (int) processes.stream()
                         .filter(process -> process.shard() == shard && passes.test(process))
                         .count())

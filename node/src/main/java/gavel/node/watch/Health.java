@@ -51,6 +51,8 @@ public record Health(
     /** With only a quorum up, the fastest clock ends bidding, and a bid is timely until 250 ms before the close. */
     public static final Duration MAX_SKEW = Duration.ofMillis(100);
 
+    public static final String SHORT_OF_MEMORY = "short of memory";
+
     static final String OUTGROWN = "has too small a heap for what its peers have taken, and counts as down until those "
             + "auctions end or it is started with more";
 
@@ -106,7 +108,7 @@ public record Health(
         } else if (sealedEarly.isPresent()) {
             return "sealed early";
         } else if (lacksMemory()) {
-            return "short of memory";
+            return SHORT_OF_MEMORY;
         } else if (waitsForDisk()) {
             return "waiting for its disk";
         } else if (voting < quorum) {

@@ -1,0 +1,45 @@
+package gavel.cli.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.lane.Limits;
+import gavel.node.watch.Capacity;
+import gavel.node.watch.Health;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadyTest {
+    private static final int QUORUM = 3;
+    private static final int FULL = Limits.ENTRIES_PER_SHARD;
+
+    @Test
+    void validatorsThatAreShortOfMemoryMayStillOpenAnAuction() {
+        assertThat(Ready.shortfall(QUORUM, processes(Health.SHORT_OF_MEMORY, 100, 100, 100)))
+                .startsWith("bids may get no receipts until an auction ends");
+        assertThat(Ready.shortfall(QUORUM, processes(Health.SHORT_OF_MEMORY, 100, 100)))
+                .startsWith("no auction can be opened");
+    }
+
+    @Test
+    void theRoomIsWhatAQuorumsHeapsHold() {
+        assertThat(Ready.lowerLimit(QUORUM, processes("ready", 100, FULL, 200, 300)))
+                .endsWith("only 200.");
+        assertThat(Ready.lowerLimit(QUORUM, processes("ready", 100, FULL, FULL, FULL)))
+                .isEmpty();
+    }
+
+    private static List<Ready.Readiness> processes(String state, int... entries) {
+        return IntStream.range(0, entries.length)
+                .mapToObj(i -> new Ready.Readiness(
+                        i + 1,
+                        "v",
+                        0,
+                        state,
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.of(new Capacity(entries[i], 4))))
+                .toList();
+    }
+}
