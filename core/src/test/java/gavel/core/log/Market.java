@@ -146,7 +146,7 @@ final class Market {
         return new Listing(name, closes.getOrDefault(name, 1L), List.of(Listing.Lot.named("lot")));
     }
 
-    private Certificate certify(int shard, Digest statement) {
+    Certificate certify(int shard, Digest statement) {
         return Certificate.of(votes(shard, statement));
     }
 
