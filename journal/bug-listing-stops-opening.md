@@ -17,6 +17,6 @@ would fetch more than it holds when nobody needs it to.
 **Cost.** While that auction is in memory, peers count such a process as voting, though its own health says `short of memory`. One that is needed may
 fetch past what its heap safely holds beside the lots.
 
-**Still open.** A listing is taken whatever room is left, as in 2.0.0. No fix was tried. `SmallHeapTest.aListingThatFitsNoHeapIsNotTakenIntoMemory` shows it.
+Listings are now [refused for lack of room](bug-listing-takes-any-room.md) too.
 
 **Tests.** `SmallHeapTest.laterListingsThatFillEveryHeapDoNotStopAnOpening` and `lotsDoNotKeepItFromFetchingAnAuctionThatCannotOpenWithoutIt`.

@@ -6,6 +6,7 @@ import gavel.core.lane.SharedHeap;
 import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 
 /**
  * Weighs the auctions that are in memory against the heap, in entries. A lane counts up to its highest certified batch
@@ -24,7 +25,19 @@ final class HeapBudget {
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */
     int left() {
-        return leftByBatches() - runs.stream().mapToInt(HeapBudget::lotsWeight).sum();
+        return leftByBatches() - lotsWeight();
+    }
+
+    /**
+     * How many lots the unsettled auctions may have together. Past the free ones they must leave room for a withdrawal of
+     * every entry that has been taken.
+     */
+    int lotsThatFit() {
+        int taken = runs.stream()
+                .filter(run -> !run.isSettled())
+                .mapToInt(run -> run.lanes().certifiedWeight())
+                .sum();
+        return Limits.freeLotsIn(self.host().heapBytes()) + Math.max(0, limit() - 2 * taken) / Limits.ENTRIES_PER_LOT;
     }
 
     private int leftByBatches() {
@@ -45,9 +58,8 @@ final class HeapBudget {
         return new SharedHeap() {
             @Override
             public int takenElsewhere(int owner) {
-                int taken = 0;
+                int taken = Math.ceilDiv(lotsWeight(), self.cluster().size());
                 for (AuctionRun run : runs) {
-                    taken += Math.ceilDiv(lotsWeight(run), self.cluster().size());
                     taken +=
                             run.auction().id().equals(auction) ? 0 : run.lanes().taken(owner);
                 }
@@ -57,8 +69,17 @@ final class HeapBudget {
             @Override
             public boolean isExhausted() {
                 int least = -Limits.slackIn(self.host().heapBytes());
-                // Lots are listed whatever room is left, and must not stop the settlement that would make some.
+                // A quorum of larger heaps may list more lots than fit, and those must not stop the settlement that
+                // would make some.
                 return isSmall() && left() < least && (leftByBatches() < least || !isNeededToOpen(auction));
+            }
+
+            @Override
+            public int mostToLoad() {
+                int elsewhere = IntStream.rangeClosed(1, self.cluster().size())
+                        .map(this::takenElsewhere)
+                        .sum();
+                return isSmall() ? limit() + Limits.slackIn(self.host().heapBytes()) - elsewhere : Integer.MAX_VALUE;
             }
 
             @Override
@@ -97,7 +118,11 @@ final class HeapBudget {
         return limit() < Limits.ENTRIES_PER_SHARD;
     }
 
-    private static int lotsWeight(AuctionRun run) {
-        return Limits.ENTRIES_PER_LOT * run.auction().listing().lots().size();
+    private int lotsWeight() {
+        int lots = -Limits.freeLotsIn(self.host().heapBytes());
+        for (AuctionRun run : runs) {
+            lots += run.auction().listing().lots().size();
+        }
+        return Limits.ENTRIES_PER_LOT * Math.max(0, lots);
     }
 }

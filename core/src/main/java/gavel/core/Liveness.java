@@ -25,6 +25,7 @@ public final class Liveness {
     private final long[] backlogNs;
     private final boolean[] active;
     private final boolean[] resting;
+    private final int[] lotsThatFit;
     private int beatsToLeaveOut;
     private int firstAsked;
 
@@ -37,7 +38,9 @@ public final class Liveness {
         this.backlogNs = new long[cluster.size() + 1];
         this.active = new boolean[cluster.size() + 1];
         this.resting = new boolean[cluster.size() + 1];
+        this.lotsThatFit = new int[cluster.size() + 1];
         this.firstAsked = self;
+        Arrays.fill(lotsThatFit, Integer.MAX_VALUE);
         Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
     }
 
@@ -49,17 +52,18 @@ public final class Liveness {
         clockAheadNs[validator] = beat.wallNs() - host.wallNs();
         active[validator] = beat.active();
         resting[validator] = beat.resting();
+        lotsThatFit[validator] = beat.lotsThatFit();
         backlogNs[validator] = Math.clamp(beat.backlogNs(), 0, MAX_BACKLOG_NS);
     }
 
     /** Sends this beat's heartbeat, unless it is left out. A peer that is recovering is owed every one. */
-    void beat(boolean isActive, long ownBacklogNs, boolean mayRest, Consumer<Message> broadcast) {
+    void beat(boolean isActive, long ownBacklogNs, boolean mayRest, int ownLotsThatFit, Consumer<Message> broadcast) {
         boolean rests = mayRest && living().stream().allMatch(other -> other == self || active[other]);
         if (rests && beatsToLeaveOut > 0) {
             beatsToLeaveOut--;
         } else {
             beatsToLeaveOut = rests ? REST_BEATS - 1 : 0;
-            broadcast.accept(new Message.Heartbeat(host.wallNs(), isActive, ownBacklogNs, rests));
+            broadcast.accept(new Message.Heartbeat(host.wallNs(), isActive, ownBacklogNs, rests, ownLotsThatFit));
         }
     }
 
@@ -92,6 +96,13 @@ public final class Liveness {
     /** How far behind it last said that it is with its share of an opening. */
     public long backlogNs(int validator) {
         return backlogNs[validator];
+    }
+
+    /** How many of the living peers last said that they have no room for so many lots in all. */
+    public int peersWithoutRoomFor(int lots) {
+        return (int) living().stream()
+                .filter(other -> other != self && lotsThatFit[other] < lots)
+                .count();
     }
 
     /** The validators that are alive, this one included. */

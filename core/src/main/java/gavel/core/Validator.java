@@ -78,8 +78,8 @@ public final class Validator {
         this.results = new Results(self);
         this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
-        this.log = new ControlLog(self, this::followLedger);
         this.heap = new HeapBudget(self, runs.values());
+        this.log = new ControlLog(self, heap::lotsThatFit, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.heldInquiry = new HeldInquiry(self, recovery);
@@ -294,7 +294,7 @@ public final class Validator {
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.congestion().tick();
         retireRuns();
-        self.liveness().beat(votes() || opens(), backlogNs, mayRest, self::broadcast);
+        self.liveness().beat(votes() || opens(), backlogNs, mayRest, heap.lotsThatFit(), self::broadcast);
         refill.tick();
         cancelled.tick();
         if (self.active() && !refilled) {

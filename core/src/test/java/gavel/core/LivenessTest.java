@@ -33,7 +33,7 @@ class LivenessTest {
             withExceptions = AssertionError.class)
     void aPauseOfThisProcessDoesNotMakeItsClockSeemFast() {
         List.of(2, 3, 4).forEach(peer -> hear(peer, true, false));
-        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false);
+        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0);
         host.runMs(5_000);
         for (int peer : List.of(2, 3, 4)) {
             liveness.heard(peer);
@@ -74,14 +74,14 @@ class LivenessTest {
 
     private void hear(int validator, boolean active, boolean resting) {
         liveness.heard(validator);
-        liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), active, 0, resting));
+        liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), active, 0, resting, 0));
     }
 
     /** Whether each heartbeat that so many beats send says that it rests. */
     private List<Boolean> beats(int count, boolean mayRest) {
         List<Boolean> sent = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            liveness.beat(true, 0, mayRest, message -> sent.add(((Message.Heartbeat) message).resting()));
+            liveness.beat(true, 0, mayRest, 0, message -> sent.add(((Message.Heartbeat) message).resting()));
         }
         return sent;
     }

@@ -31,7 +31,9 @@ public final class NetworkedHost extends VirtualHost {
 
     public static void heartbeat(Self self, int from, long backlogNs) {
         self.liveness().heard(from);
-        self.liveness().heartbeat(from, new Message.Heartbeat(self.host().wallNs(), true, backlogNs, false));
+        self.liveness()
+                .heartbeat(
+                        from, new Message.Heartbeat(self.host().wallNs(), true, backlogNs, false, Integer.MAX_VALUE));
     }
 
     /** Makes every job take so many times as long. */

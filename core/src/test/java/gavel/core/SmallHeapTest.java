@@ -13,6 +13,8 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +29,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
 class SmallHeapTest {
@@ -37,6 +38,7 @@ class SmallHeapTest {
     private static final int LIMIT = Limits.entriesIn(HEAP_BYTES);
     private static final int AT_A_PINCH = LIMIT + Limits.slackIn(HEAP_BYTES);
     private static final int BIDS_IN_A_BATCH = 10;
+    private static final Outcome NO_ROOM = new Outcome.Refused(Refusal.NO_ROOM, "");
 
     private record Fetched(long atNs, LaneMessage.Fetch fetch) {}
 
@@ -158,13 +160,55 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a listing is taken whatever room is left, so small heaps can run out of memory",
-            withExceptions = AssertionError.class)
     void aListingThatFitsNoHeapIsNotTakenIntoMemory() {
         shrinkAllHeaps();
-        list(2 * AT_A_PINCH, Duration.ofHours(1));
+        assertThat(offer(1, 2 * AT_A_PINCH)).isEqualTo(NO_ROOM);
         assertThat(up.values()).noneMatch(Validator::outgrown);
+        assertThat(up.values()).allMatch(it -> it.log().ledger().unsettled().isEmpty());
+    }
+
+    @Test
+    void aListingLeavesRoomToWithdrawEveryBidUntilTheirAuctionEnds() {
+        shrinkAllHeaps();
+        bid(list(1, Duration.ofSeconds(15)), LIMIT / 3);
+        assertThat(offer(1, LIMIT / 3)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, LIMIT / 20)).isInstanceOf(Outcome.Listed.class);
+
+        agenda.runFor(Duration.ofSeconds(12));
+        assertThat(offer(1, 2 * LIMIT / 3)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @Test
+    void noBidsKeepOutASmallListing() {
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        shrinkAllHeaps();
+        assertThat(offer(1, LIMIT / 20)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, Limits.freeLotsIn(HEAP_BYTES) - 1)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @Test
+    void aListingNeedsRoomAtAQuorumWhicheverValidatorIsAsked() {
+        assertThat(offer(SMALL, 2 * LIMIT)).isInstanceOf(Outcome.Listed.class);
+        hosts.get(3).heapBytes = HEAP_BYTES;
+        assertThat(offer(1, 1)).isEqualTo(new Outcome.Refused(Refusal.BUSY, ""));
+        assertThat(offer(3, 1)).isEqualTo(NO_ROOM);
+    }
+
+    @Test
+    void startedWithASmallerHeapItReadsOnlyWhatFitsAndCountsAsDown() {
+        hosts.get(SMALL).heapBytes = Long.MAX_VALUE;
+        Digest first = list(1, Duration.ofSeconds(25));
+        bid(first, 2 * LIMIT);
+        bid(list(1, Duration.ofSeconds(15)), 2 * LIMIT);
+        assertThat(mostHeldDuring(Duration.ofMillis(10))).isEqualTo(4 * LIMIT);
+        stop();
+        start(SMALL, hosts.get(SMALL).disk, false);
+
+        assertThat(mostHeldDuring(Duration.ofSeconds(3))).isBetween(LIMIT / 2, AT_A_PINCH);
+        assertThat(up.get(1).voting()).doesNotContain(SMALL);
+        agenda.runFor(Duration.ofSeconds(40));
+        assertThat(up.get(SMALL).results().published(first)).isPresent();
+        assertThat(up.get(1).voting()).contains(SMALL);
     }
 
     private void shrinkAllHeaps() {
@@ -190,7 +234,22 @@ class SmallHeapTest {
         }
     }
 
+    /** Straight into the log, as a quorum of larger heaps would have it. */
     private Digest list(int lots, Duration open) {
+        order(terms(lots, open));
+        return auctions.getLast();
+    }
+
+    /** As the exchange does it, once all have told of their room. */
+    private Outcome offer(int validator, int lots) {
+        agenda.runFor(Duration.ofSeconds(2));
+        List<Outcome> outcomes = new ArrayList<>();
+        up.get(validator).log().order(sign(terms(lots, Duration.ofHours(1))), reply -> outcomes.add(reply.outcome()));
+        agenda.runFor(Duration.ofSeconds(1));
+        return outcomes.getFirst();
+    }
+
+    private Instruction terms(int lots, Duration open) {
         Listing listing = new Listing(
                 "day-" + auctions.size(),
                 agenda.nowNs() + open.toNanos(),
@@ -199,8 +258,7 @@ class SmallHeapTest {
                         .toList());
         auctions.add(listing.id(KEYS.cluster()));
         Sealer sealer = new Sealer(KEYS.cluster(), auctions.getLast());
-        order(new Instruction.ListAuction(listing, sealer.reserves(Collections.nCopies(lots, Money.ZERO), random)));
-        return auctions.getLast();
+        return new Instruction.ListAuction(listing, sealer.reserves(Collections.nCopies(lots, Money.ZERO), random));
     }
 
     /** In the lanes of the three large ones, in turn. */
@@ -220,8 +278,12 @@ class SmallHeapTest {
     }
 
     private void order(Instruction instruction) {
-        up.get(1).log().submit(Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction));
+        up.get(1).log().submit(sign(instruction));
         agenda.runFor(Duration.ofSeconds(1));
+    }
+
+    private Order sign(Instruction instruction) {
+        return Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction);
     }
 
     private void stop() {

@@ -55,6 +55,11 @@ public final class Limits {
         return Math.clamp((heapBytes - workingBytes(heapBytes)) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
     }
 
+    /** The lots that take none of those entries' room. In a full heap that is the largest auction, or 28 standard ones. */
+    public static int freeLotsIn(long heapBytes) {
+        return entriesIn(heapBytes) / 64;
+    }
+
     /** How many more the heap holds at a pinch. A full one has this for any one owner's lanes, if there are 13 or more. */
     public static int slackIn(long heapBytes) {
         return entriesIn(heapBytes) / 16 + (int) (workingBytes(heapBytes) / 4 / HEAP_BYTES_PER_ENTRY);

@@ -42,6 +42,7 @@ final class Replica {
     private final Map<Integer, List<Lane>> byOwner = new HashMap<>();
     private final List<BatchCertificate> unsaved = new ArrayList<>();
     private @Nullable Cut cut;
+    private long leftToLoad;
     private long nextPage;
     private long ackedNs;
     private boolean changed;
@@ -55,6 +56,7 @@ final class Replica {
         this.disk = new LaneStore(self.store(), auction);
         this.votes = new VoteCollector(self.cluster());
         this.leaves = new LeafIndex(self.host().random().nextLong());
+        this.leftToLoad = heap.mostToLoad();
         load();
     }
 
@@ -314,11 +316,17 @@ final class Replica {
                                 self.validator(), Math.max(1, self.boots().of(self.validator()))));
     }
 
+    /** One that does not fit stays on disk, unless it tells its lane's size or may be the record of a vote in flight. */
     private void load(StoredBatch stored) {
         if (stored instanceof BatchV1 old) {
             old.previous().ifPresent(below -> certify(BatchCertificate.of(self.cluster(), below)));
         }
-        hold(stored, new Held(stored, stored.id()), stored.entries().tree());
+        Held batch = new Held(stored, stored.id());
+        int aboveTip = batch.number() - lane(batch.lane()).height();
+        leftToLoad -= batch.weight();
+        if (leftToLoad >= 0 || (aboveTip >= 0 && aboveTip <= Lane.WINDOW)) {
+            hold(stored, batch, stored.entries().tree());
+        }
     }
 
     private void load() {

@@ -14,4 +14,9 @@ public interface SharedHeap {
     default boolean loads(int owner) {
         return true;
     }
+
+    /** How much of those fits, in entries. A larger heap may have stored them. */
+    default int mostToLoad() {
+        return Integer.MAX_VALUE;
+    }
 }

@@ -72,6 +72,7 @@ final class Candidates {
         Cluster cluster = self.cluster();
         return checking.run(
                 from,
+                () -> Wire.encode(body).length,
                 () -> Optional.of(new Encoded(body)).filter(it -> wanted.contains(it.digest) && it.verify(cluster)),
                 valid -> {
                     valid.ifPresent(this::add);

@@ -12,6 +12,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.log.Block;
+import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -104,6 +105,7 @@ final class CatchUp {
             Cluster cluster = self.cluster();
             checking.run(
                     from,
+                    () -> Wire.encode(page).length,
                     () -> needed.stream()
                             .takeWhile(block -> block.verify(cluster))
                             .toList(),
@@ -132,9 +134,10 @@ final class CatchUp {
 
     /** A read is only sure to see synced writes, and the block asked for may have been applied a moment ago. */
     private void serve(Peer to, Supplier<Optional<LogMessage>> read) {
-        if (serving.admit(to)) {
-            self.store().afterSync(() -> serving.finish(to, read, answer -> answer.ifPresent(m -> self.send(to, m))));
-        }
+        serving.admit(to, () -> 0)
+                .ifPresent(load -> self.store()
+                        .afterSync(() ->
+                                serving.finish(load, read, answer -> answer.ifPresent(m -> self.send(to, m)))));
     }
 
     private Optional<LogMessage> answer(FetchBlocks fetch, long base) {

@@ -3,6 +3,8 @@ package gavel.core.log;
 import gavel.core.Host;
 import gavel.core.Self;
 import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
@@ -16,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /** Takes the exchange's orders from the API, and answers each once the log has decided it. */
 final class OrderDesk {
@@ -28,20 +32,24 @@ final class OrderDesk {
     private final Ledger ledger;
     private final LogArchive archive;
     private final Pool pool;
+    private final IntSupplier lotsThatFit;
     private final PeerJobs checking;
     private final Map<Digest, Callers> waiting = new LinkedHashMap<>();
 
-    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool) {
+    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool, IntSupplier lotsThatFit) {
         this.self = self;
         this.ledger = ledger;
         this.archive = archive;
         this.pool = pool;
+        this.lotsThatFit = lotsThatFit;
         this.checking = new PeerJobs(self.host(), Host.Priority.NORMAL, MAX_CHECKING);
     }
 
     void order(Order order, Consumer<OrderReply> reply) {
         Cluster cluster = self.cluster();
-        if (!checking.run(self.peer(), () -> Pool.check(cluster, order), size -> checked(order, size, reply))) {
+        // The API has charged the order to its connection.
+        if (!checking.run(
+                self.peer(), () -> 0, () -> Pool.check(cluster, order), size -> checked(order, size, reply))) {
             reply.accept(refusal(Refusal.BUSY));
         }
     }
@@ -71,10 +79,13 @@ final class OrderDesk {
         int callers = waiting.values().stream()
                 .mapToInt(each -> each.replies().size())
                 .sum();
+        Optional<Refusal> lacksRoom = size.flatMap(_ -> lackOfRoom(order));
         if (size.isEmpty()) {
             reply.accept(refusal(Refusal.BAD_SIGNATURE));
         } else if (!ledger.wants(order)) {
             answer(order, reply);
+        } else if (lacksRoom.isPresent()) {
+            reply.accept(refusal(lacksRoom.get()));
         } else if (callers < MAX_CALLERS && pool.add(order, size.get(), true)) {
             waiting.computeIfAbsent(order.subject(), _ -> new Callers(order, new ArrayList<>()))
                     .replies()
@@ -82,6 +93,32 @@ final class OrderDesk {
         } else {
             reply.accept(refusal(Refusal.BUSY));
         }
+    }
+
+    /**
+     * Keeps a listing out of the log if those with room for its lots are no quorum. The ledger cannot, since it knows
+     * neither heaps nor entries. A process that has the room itself only says busy, as the others' word may be a beat old.
+     */
+    private Optional<Refusal> lackOfRoom(Order order) {
+        if (!(order.instruction() instanceof Instruction.ListAuction terms)
+                || !ledger.wants(order)
+                || !(ledger.judge(order) instanceof Outcome.Listed)
+                || pool.listings().contains(terms.listing())) {
+            return Optional.empty();
+        }
+        int lots = Stream.of(
+                        ledger.unsettled().stream().map(Auction::listing).toList(),
+                        pool.listings(),
+                        List.of(terms.listing()))
+                .flatMap(List::stream)
+                .distinct()
+                .mapToInt(listing -> listing.lots().size())
+                .sum();
+        boolean fitsHere = lots <= lotsThatFit.getAsInt();
+        int withoutRoom = self.liveness().peersWithoutRoomFor(lots) + (fitsHere ? 0 : 1);
+        return self.cluster().size() - withoutRoom >= self.cluster().quorum()
+                ? Optional.empty()
+                : Optional.of(fitsHere ? Refusal.BUSY : Refusal.NO_ROOM);
     }
 
     /** It waits for the sync, so that whoever is answered also finds the block in the archive. */

@@ -3,9 +3,14 @@ package gavel.core.log;
 import gavel.core.Host;
 import gavel.core.Peer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Work that peers cause, with a limit for each so that none can fill the workers' queue. What is over it is dropped. */
@@ -13,10 +18,36 @@ final class PeerJobs {
     /** Long enough that false work takes a thousandth of a worker, and short enough for a peer that has been repaired. */
     private static final long IGNORED_NS = Duration.ofSeconds(5).toNanos();
 
+    /** What a validator's waiting jobs may hold before its next is dropped. So only one large message waits at a time. */
+    private static final int MOST_BYTES = 4 << 20;
+
+    /** What a job holds of a message. Measuring that costs an encoding, so it is done only if another job comes meanwhile. */
+    static final class Load {
+        private final Peer peer;
+        private final IntSupplier measure;
+        private int bytes = -1;
+
+        private Load(Peer peer, IntSupplier measure) {
+            this.peer = peer;
+            this.measure = measure;
+        }
+
+        Peer peer() {
+            return peer;
+        }
+
+        private int bytes() {
+            if (bytes < 0) {
+                bytes = measure.getAsInt();
+            }
+            return bytes;
+        }
+    }
+
     private final Host host;
     private final Host.Priority priority;
     private final int limit;
-    private final Map<Peer, Integer> running = new HashMap<>();
+    private final Map<Integer, List<Load>> byValidator = new HashMap<>();
     private final Map<Peer, Long> caughtNs = new HashMap<>();
 
     PeerJobs(Host host, Host.Priority priority, int limit) {
@@ -25,13 +56,16 @@ final class PeerJobs {
         this.limit = limit;
     }
 
-    /** Counts one piece of work against the peer, unless it is at its limit. */
-    boolean admit(Peer peer) {
-        if (running.getOrDefault(peer, 0) >= limit || isIgnored(peer)) {
-            return false;
+    /** Counts one piece of work against the peer, unless it or its validator is at its limit. */
+    Optional<Load> admit(Peer peer, IntSupplier bytes) {
+        List<Load> loads = byValidator.computeIfAbsent(peer.validator(), _ -> new ArrayList<>());
+        if (isIgnored(peer)
+                || loads.stream().filter(load -> load.peer.equals(peer)).count() >= limit
+                || loads.stream().mapToLong(Load::bytes).sum() >= MOST_BYTES) {
+            return Optional.empty();
         }
-        running.merge(peer, 1, Integer::sum);
-        return true;
+        loads.add(new Load(peer, bytes));
+        return Optional.of(loads.getLast());
     }
 
     /** For a peer that sent something which no honest one would. It gets no work for a while. */
@@ -44,23 +78,21 @@ final class PeerJobs {
         return sinceNs != null && host.monotonicNs() - sinceNs < IGNORED_NS;
     }
 
-    void release(Peer peer) {
-        running.merge(peer, -1, Integer::sum);
+    void release(Load load) {
+        Objects.requireNonNull(byValidator.get(load.peer.validator())).remove(load);
     }
 
     /** Runs the job for work that was admitted, and releases it. */
-    <T> void finish(Peer peer, Supplier<T> job, Consumer<T> then) {
+    <T> void finish(Load load, Supplier<T> job, Consumer<T> then) {
         host.work(priority, job, result -> {
-            release(peer);
+            release(load);
             then.accept(result);
         });
     }
 
-    <T> boolean run(Peer peer, Supplier<T> job, Consumer<T> then) {
-        boolean admitted = admit(peer);
-        if (admitted) {
-            finish(peer, job, then);
-        }
-        return admitted;
+    <T> boolean run(Peer peer, IntSupplier bytes, Supplier<T> job, Consumer<T> then) {
+        Optional<Load> admitted = admit(peer, bytes);
+        admitted.ifPresent(load -> finish(load, job, then));
+        return admitted.isPresent();
     }
 }

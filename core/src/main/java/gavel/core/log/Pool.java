@@ -5,7 +5,9 @@ import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.log.Body;
@@ -44,7 +46,11 @@ final class Pool {
     /** How many repeats of a command that its whole shard has go to this validator's own first process. */
     private static final int REPEATS_AT_HOME = 2;
 
-    private record Offered(Peer from, Command command) {}
+    private record Offered(PeerJobs.Load load, Command command) {
+        Peer from() {
+            return load.peer();
+        }
+    }
 
     private static final class Waiting {
         final Command command;
@@ -130,13 +136,24 @@ final class Pool {
 
     void onSubmit(Peer from, Command command) {
         Digest subject = command.subject();
-        if (lacks(command) && checking.admit(from)) {
+        Optional<PeerJobs.Load> load = lacks(command) ? checking.admit(from, () -> size(command)) : Optional.empty();
+        if (load.isPresent()) {
             Deque<Offered> rivals = unchecked.computeIfAbsent(subject, _ -> new ArrayDeque<>());
-            rivals.add(new Offered(from, command));
+            rivals.add(new Offered(load.get(), command));
             if (rivals.size() == 1) {
                 checkNext(subject, rivals);
             }
         }
+    }
+
+    /** Those of the orders that wait. */
+    List<Listing> listings() {
+        return waiting.values().stream()
+                .flatMap(entry -> entry.command instanceof Order order
+                                && order.instruction() instanceof Instruction.ListAuction terms
+                        ? Stream.of(terms.listing())
+                        : Stream.empty())
+                .toList();
     }
 
     void onOffer(Peer from, Digest subject) {
@@ -235,7 +252,7 @@ final class Pool {
         while (!rivals.isEmpty()
                 && (!lacks(rivals.getFirst().command())
                         || checking.isIgnored(rivals.getFirst().from()))) {
-            checking.release(rivals.removeFirst().from());
+            checking.release(rivals.removeFirst().load());
         }
         if (rivals.isEmpty()) {
             unchecked.remove(subject);
@@ -243,7 +260,7 @@ final class Pool {
         }
         Offered next = rivals.getFirst();
         Cluster cluster = self.cluster();
-        checking.finish(next.from(), () -> check(cluster, next.command()), size -> {
+        checking.finish(next.load(), () -> check(cluster, next.command()), size -> {
             rivals.removeFirst();
             if (size.isEmpty()) {
                 checking.caught(next.from());

@@ -37,9 +37,11 @@ public sealed interface Message
      * @param active whether the sender has finished recovery
      * @param backlogNs how long its oldest job of an opening has waited
      * @param resting whether the sender has nothing near, and will send these less often
+     * @param lotsThatFit how many lots the sender has room for, in all unsettled auctions together
      */
     @Tag(1)
-    record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting) implements Message {}
+    record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit)
+            implements Message {}
 
     /** Asks for an {@link Echo}, to learn how far behind the receiver's bulk link to the sender is. */
     @Tag(170)

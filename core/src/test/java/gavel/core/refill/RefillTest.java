@@ -38,7 +38,7 @@ class RefillTest {
     @BeforeEach
     void startAfterASettlement() {
         Self self = KEYS.self(21, host);
-        ControlLog log = new ControlLog(self, () -> {});
+        ControlLog log = new ControlLog(self, () -> Integer.MAX_VALUE, () -> {});
         log.ledger()
                 .restore(new Snapshot(
                         1,

@@ -13,7 +13,8 @@ public enum Refusal {
     TOO_MUCH_MONEY("the account's credits would pass 2^53 cents"),
     INSUFFICIENT_FUNDS("the payout is more than the account has free"),
     TOO_MANY_CHANGES("the account has too many key changes, suspensions or waiting payouts"),
-    LEDGER_FULL("the ledger has reached its limit of accounts or auctions"),
+    LEDGER_FULL(
+            "the ledger has reached its limit of accounts or auctions; a handover starts the count of auctions anew"),
     NAME_TAKEN("another unsettled auction has this name"),
     TOO_MANY_AUCTIONS("too many auctions are unsettled"),
     AUCTION_ENDED("the auction has ended; list it under another name or close time"),
@@ -26,7 +27,9 @@ public enum Refusal {
     NOT_INHERITED("this cluster has not yet taken over the previous epoch's accounts"),
     BAD_INHERITANCE("this is not the next page of a certified final state that names this cluster"),
     OTHER_RESERVES(
-            "the auction is listed already, with other reserves or from another folder. Those reserves stand; to change them, postpone it to another close");
+            "the auction is listed already, with other reserves or from another folder. Those reserves stand; to change them, postpone it to another close"),
+    NO_ROOM(
+            "the validators have no memory for so many more lots beside the bids that they hold; list it again once an auction has ended");
 
     private final String explanation;
 

@@ -62,7 +62,10 @@ final class TakingTurns implements Deceit {
             case LogMessage.Submit(Command.PublishProvedBlind(ProvedBlind blind))
             when blind.validator() == forger.peer().validator() -> blinds.put(blind.auction(), message);
             case Message.Heartbeat beat ->
-                onward.accept(to, new Message.Heartbeat(beat.wallNs(), beat.active(), BACKLOG.toNanos(), false));
+                onward.accept(
+                        to,
+                        new Message.Heartbeat(
+                                beat.wallNs(), beat.active(), BACKLOG.toNanos(), false, beat.lotsThatFit()));
             default -> onward.accept(to, message);
         }
     }

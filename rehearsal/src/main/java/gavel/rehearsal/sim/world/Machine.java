@@ -177,7 +177,8 @@ public final class Machine {
                 this,
                 to,
                 message instanceof Message.Heartbeat beat && beat.backlogNs() < leastBacklogNs
-                        ? new Message.Heartbeat(beat.wallNs(), beat.active(), leastBacklogNs, beat.resting())
+                        ? new Message.Heartbeat(
+                                beat.wallNs(), beat.active(), leastBacklogNs, beat.resting(), beat.lotsThatFit())
                         : message);
     }
 
