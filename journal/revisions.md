@@ -22,7 +22,7 @@ The Java client avoided both by refusing a change until the one before had a rec
 
 A listing has at most 50,000 lots and voters refuse any other position, so those two bytes are zero in every stored entry.
 The slot hashes them, and the signature covers the slot. An entry with a revision has version 2, so that bytes which 1.2.0
-refused as an unknown lot do not gain a meaning. The price is a limit of 65,535 changes to one bid.
+refused as an unknown lot do not gain a meaning. The price is a limit on the changes to one bid. The count later gained [a floor that follows the clock](bug-held-change-overrides-later.md).
 
 Equal revisions go by rank, which is the old rule, so stored auctions audit as before. That includes the case on which the old
 rules 3 and 4 disagreed: a withdrawal of a bid that never arrived still makes a later replacement of the same revision void.

@@ -80,6 +80,42 @@ class CarryOverTest extends Market {
     }
 
     @Test
+    void norDoesItFromABackupThatNeverSawIt() throws IOException {
+        open("night");
+        Path old = copy();
+        ok("bid place north 190");
+        ok("bid withdraw north");
+        postpone(LOTS);
+        assertThat(refused("bid place north 190 --account %s", old)).contains("another copy withdrew or replaced");
+        assertThat(refused("bid place north 450 --account %s", old)).contains("another copy withdrew", "400.00");
+        ok("bid place south 70 --deposit 500 --account %s", old);
+        ok("bid place north 190 --force --account %s", old);
+    }
+
+    @Test
+    void whoeverMayForceAnUncomparedListingIsToldOfTheSlipsThatWouldPassToo() throws IOException {
+        open("warned");
+        ok("bid place north 450 --force");
+        postpone(LOTS);
+        assertThat(weather.withoutComparisons(() -> run("bid place north 450")).err())
+                .contains("for the cancelled auction", "400.00");
+    }
+
+    @Test
+    void anUnsentChangeIsNotCarriedOverAnotherCopysLaterOne() throws IOException {
+        close = DISTANT;
+        open("unsent");
+        ok("bid place north 100");
+        Path standby = copy();
+        weather.withoutReceipts(() -> run("bid replace north 180"));
+        weather.withoutReceipts(() -> run("bid replace north 190"));
+        ok("bid replace north 50 --account %s", standby);
+        ok("exchange postpone %s --name unsent --close +1001h --reason Fog", file("lots", LOTS));
+        assertThat(run("bid again").err()).contains("another copy has the last word");
+        assertThat(json("bid list")).isEmpty();
+    }
+
+    @Test
     void aDroppedLotIsNamedAndStopsNoOther() throws IOException {
         bidOnTwo("dropped");
         postpone("lot;reserve;deposit\nnorth;1;500\n");

@@ -50,6 +50,9 @@ import picocli.CommandLine;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class Market {
     static final String LOTS = "lot;reserve;deposit;lowest;highest\nnorth;100;500;10;400\nsouth;100;;;\n";
+    /** So far off that revisions only count, as they do for changes within one step of the clock. */
+    static final String DISTANT = "+1000h";
+
     static final Consent FURTHER = new Consent(false, true);
 
     /** Five seconds of pauses, the "few" that are promised. Counting them, not the time, spares a stalled machine. */
@@ -64,6 +67,9 @@ abstract class Market {
     static Weather weather;
     String name;
 
+    /** When {@link #open}'s auction closes. */
+    String close = "+1h";
+
     /** Whether commands get the test's name as their --auction. */
     boolean namesAuction = true;
 
@@ -72,7 +78,7 @@ abstract class Market {
     @BeforeAll
     static void start() throws Exception {
         weather = new Weather();
-        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3, weather::clock, weather::lets);
+        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3, weather::clock, weather, weather::lets);
     }
 
     @AfterAll
@@ -102,7 +108,7 @@ abstract class Market {
 
     void open(String both) throws IOException {
         enrol(both);
-        ok("exchange list %s --name %s --close +1h", file("lots", LOTS), name);
+        ok("exchange list %s --name %s --close %s", file("lots", LOTS), name, close);
     }
 
     /** A backup of the account's folder. */

@@ -26,6 +26,10 @@ import org.junit.jupiter.api.Test;
 class OldCopyTest extends Market {
     private static final int AGAIN = Exit.UNAVAILABLE.code();
 
+    OldCopyTest() {
+        close = DISTANT;
+    }
+
     @AfterEach
     void cancel() {
         ok("exchange cancel %s --reason Done", name);
@@ -168,17 +172,16 @@ class OldCopyTest extends Market {
     void aReplacementDoesNotBringAWithdrawnBidBackBesideTheOtherCopysNewOne() throws Exception {
         Path old = behind("back", "bid withdraw north", "bid place north 150");
         String slot = withBids(old, Bids::stored).getFirst().slot().toString();
-        // The replacement stays level with the withdrawal, which was stamped first and so stands.
         for (String which : List.of("north", slot)) {
             Path copy = copy(old);
             assertThat(run("bid replace %s 190 --account %s", which, copy).exit())
                     .isEqualTo(Exit.FAILED.code());
             resendAll(copy);
-            assertThat(latest(copy)).containsExactlyInAnyOrder(Set.of("", "190.00"), Set.of("150.00"));
+            assertThat(latest(copy)).containsExactlyInAnyOrder(Set.of(""), Set.of("150.00"));
         }
         weather.withoutQuorum(() -> run("bid replace north 190 --account %s", old));
         resendAll(old);
-        assertThat(latest(old)).containsExactlyInAnyOrder(Set.of("", "190.00"), Set.of("150.00"));
+        assertThat(latest(old)).containsExactlyInAnyOrder(Set.of(""), Set.of("150.00"));
     }
 
     @Test

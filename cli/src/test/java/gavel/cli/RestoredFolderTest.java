@@ -22,7 +22,7 @@ class RestoredFolderTest extends Market {
         String slot = json("bid place north 30 --reference b").path("slot").asText();
 
         assertThat(refused("bid place north 30 --reference b --further --account %s", copy))
-                .contains("lacks 2 of the account's bids and changes", "force it if you mean it");
+                .contains("lacks 3 of the account's bids and changes", "force it if you mean it");
         // Only the validator that took an entry has its receipt at once.
         Ran list = onceCurrent(
                 () -> run("bid list --account %s", copy), ran -> ran.toString().contains("unconfirmed"));

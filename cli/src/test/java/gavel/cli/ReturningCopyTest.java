@@ -2,18 +2,30 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
+import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Remarks;
+import gavel.client.trader.Repricing;
 import gavel.client.trader.UnknownBid;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Change;
+import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of a folder comes back into use after the trader has withdrawn a bid from another. */
 class ReturningCopyTest extends Market {
+    ReturningCopyTest() {
+        close = DISTANT;
+    }
+
     @AfterEach
     void cancel() {
         ok("exchange cancel %s --reason Done", name);
@@ -28,11 +40,12 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
-    void soDoesARepeatOfTheBidButTheChangeCanBeGivenAnew() throws IOException {
+    void soDoesARepeatOfTheBidButThePriceCanBeBidAnew() throws IOException {
         Path standby = overriddenFromAStandby("repeated");
         refused("bid place north 100");
         assertThat(unknownTo(standby)).isEmpty();
-        ok("bid replace north 190");
+        assertThat(refused("bid replace north 190")).contains("the bid is withdrawn");
+        ok("bid place north 190 --reference anew --force");
         assertThat(unknownTo(standby)).hasSize(1);
     }
 
@@ -44,13 +57,52 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a withdrawn bid is listed as replaced while the folder holds a replacement that was given up",
-            withExceptions = AssertionError.class)
     void theBidIsThenListedAsWithdrawn() throws IOException {
         overriddenFromAStandby("listed");
         resend();
-        assertThat(json("bid list").get(0).path("state").asText()).isEqualTo("withdrawn");
+        assertThat(json("bid list").findValuesAsText("state")).containsExactly("withdrawn", "withdrawn", "withdrawn");
+        ok("bid place south 100 --deposit 10000 --force");
+    }
+
+    @Test
+    void anOldChangeAlsoWaitsForTheOtherCopysReceipt() throws IOException {
+        Path standby = overriddenFromAStandby("unstamped");
+        assertThat(weather.withoutLookups(this::resend)).isTrue();
+        assertThat(unknownTo(standby)).isEmpty();
+    }
+
+    @Test
+    void soDoesOneThatAnEarlierReleaseStored() throws IOException {
+        open("earlier");
+        Digest bid = Digest.fromHex(json("bid place north 100").path("slot").asText());
+        Path standby = copy();
+        storeUnsent(
+                Wish.of("north", new Money(19_000), Optional.of(new Money(50_000)), ""),
+                0,
+                Optional.of(new Change(bid, 2)));
+        ok("bid withdraw north --account %s", standby);
+        resend();
+        assertThat(unknownTo(standby)).isEmpty();
+    }
+
+    @Test
+    void aChangeThatWasGivenUpIsNotShownAsPendingAndCanBeAskedForAgain() throws IOException {
+        open("again");
+        ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,500\n"));
+        Path standby = copy();
+        for (String change : List.of("replace north 90", "withdraw north", "replace south 90", "replace south 50")) {
+            weather.withoutReceipts(() -> run("bid " + change));
+        }
+        ok("bid replace --file %s --account %s", file("up", "lot,amount\nnorth,190\nsouth,190\n"), standby);
+        resend();
+        assertThat(withBids(Bids::stored)).allMatch(bid -> bid.pending().isEmpty());
+        assertThat(withBids(Bids::remarks).withdrawals())
+                .extracting(Remarks.Withdrawal::state)
+                .containsExactly(Remarks.State.FAILED);
+        Repricing lower = new Repricing(BidName.of("south"), new Money(5_000), Optional.empty());
+        List<OwnBid> replaced = withBids(
+                bids -> bids.replaceAsPlanned(bids.planReplacing(List.of(lower), false), false, Progress.NONE));
+        assertThat(replaced).extracting(OwnBid::describe).containsExactly("acknowledged");
     }
 
     @Test

@@ -4,26 +4,50 @@ import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.message.Message;
 import gavel.node.net.Incoming;
+import gavel.node.net.SocketWatcher;
+import gavel.protocol.api.Answers;
 import gavel.rehearsal.lies.ForwardingHost;
+import gavel.wire.Wire;
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Faults between a {@link Market}'s traders and its validators, and the validators' clocks. None makes a test wait. */
-final class Weather {
+final class Weather implements SocketWatcher {
     private static final String ENTRIES = "/entries";
+    private static final String RECEIPTS = "/receipts";
     private static final String COMPARISONS = "/own-entries";
 
     private volatile Predicate<Incoming> fails = _ -> false;
+    private volatile boolean hidesReceipts;
     private volatile long aheadNs;
+    private volatile boolean givingUp;
+    /** Those that were opened during a fault that makes its caller give up. */
+    private final Queue<Channel> abandoned = new ConcurrentLinkedQueue<>();
+
     private Thread waiting;
     /** A fault hits every trader, so it waits until the others are between commands. */
     private final ReadWriteLock sky = new ReentrantReadWriteLock();
 
+    @Override
+    public void opened(Channel channel, Optional<Peer> dialled) {
+        if (givingUp && dialled.isEmpty()) {
+            abandoned.add(channel);
+        }
+    }
+
     boolean lets(Incoming request) {
+        if (hidesReceipts && request.address().contains(RECEIPTS)) {
+            request.reply(Wire.encode(Answers.all(1, new Answers.Pending())));
+            return false;
+        }
         if (fails.test(request)) {
             request.fail(500, "out of order", new byte[0]);
             return false;
@@ -75,6 +99,16 @@ final class Weather {
         return failing(request -> request.address().contains(COMPARISONS), work);
     }
 
+    /** Asked for one entry's receipt, they say that it has none yet. */
+    <T> T withoutLookups(Supplier<T> work) {
+        hidesReceipts = true;
+        try {
+            return work.get();
+        } finally {
+            hidesReceipts = false;
+        }
+    }
+
     private <T> T givingUp(List<String> routes, Supplier<T> work) {
         Thread caller = Thread.currentThread();
         return failing(
@@ -89,7 +123,15 @@ final class Weather {
                 },
                 () -> {
                     setWaiting(caller);
-                    return work.get();
+                    givingUp = true;
+                    try {
+                        return work.get();
+                    } finally {
+                        givingUp = false;
+                        // A request that is still on its way would otherwise get through once the fault has ended.
+                        abandoned.forEach(channel -> channel.close().syncUninterruptibly());
+                        abandoned.clear();
+                    }
                 });
     }
 

@@ -24,6 +24,7 @@ public final class Client implements AutoCloseable {
     private final int connections;
     private final Map<Integer, Links> links = new ConcurrentHashMap<>(2);
     private final Reader reader;
+    private final ClusterClock clock;
     private final AtomicLong answersWithoutQuorum = new AtomicLong();
     private volatile boolean closed;
 
@@ -32,6 +33,7 @@ public final class Client implements AutoCloseable {
         this.loop = loop;
         this.connections = connections;
         this.reader = new Reader(this);
+        this.clock = new ClusterClock(this);
     }
 
     public Cluster cluster() {
@@ -70,6 +72,10 @@ public final class Client implements AutoCloseable {
 
     public Reader reader() {
         return reader;
+    }
+
+    public ClusterClock clock() {
+        return clock;
     }
 
     /**

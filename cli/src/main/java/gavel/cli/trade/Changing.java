@@ -75,6 +75,8 @@ abstract class Changing extends TraderAction {
 
     @Override
     protected final Exit run(Client client, Trader trader) {
+        // A change's revision goes by the validators' time, and it waits only briefly for that.
+        var _ = client.clock().aheadNs();
         Supplier<AuctionInfo> meant = meanwhile(which, client, trader);
         Instruction instruction;
         if (bid != null && file == null) {

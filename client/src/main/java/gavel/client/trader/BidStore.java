@@ -11,6 +11,7 @@ import gavel.client.trader.Note.Received;
 import gavel.client.trader.Note.Refused;
 import gavel.client.trader.Note.Resent;
 import gavel.client.trader.Note.Revealed;
+import gavel.client.trader.Note.Skew;
 import gavel.client.trader.Note.TurnedAway;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
@@ -84,7 +85,7 @@ public final class BidStore {
     private final Map<Digest, Receipt> receipts = new HashMap<>();
     private final Map<Digest, Note> verdicts = new HashMap<>();
     private final Map<Digest, Reason> objections = new HashMap<>();
-    private final Map<Digest, Long> givenNs = new HashMap<>();
+    private final Map<Digest, Moment> given = new HashMap<>();
     private final Set<Digest> unchecked = new HashSet<>();
     private final Map<Digest, Held> held = new LinkedHashMap<>();
     private final Turns turns = new Turns(this::transact);
@@ -161,7 +162,7 @@ public final class BidStore {
         receipts.clear();
         verdicts.clear();
         objections.clear();
-        givenNs.clear();
+        given.clear();
         unchecked.clear();
         held.clear();
         complete = false;
@@ -237,8 +238,8 @@ public final class BidStore {
     }
 
     /** When the trader last asked for this change. */
-    Optional<Long> givenNs(Sealed change) {
-        return Optional.ofNullable(givenNs.get(change.slot()));
+    Optional<Moment> given(Sealed change) {
+        return Optional.ofNullable(given.get(change.slot()));
     }
 
     /** Whether it lacks its receipt, or the comparison that confirms a change. */
@@ -284,8 +285,9 @@ public final class BidStore {
     }
 
     /** Notes when a change was asked for, since one that is still being checked may have been asked for earlier. */
-    void given(Sealed change, long atNs) {
-        add(new Given(change.slot(), atNs));
+    void given(Sealed change, Moment at) {
+        add(new Given(change.slot(), at.localNs()));
+        at.aheadNs().ifPresent(aheadNs -> add(new Skew(change.slot(), aheadNs)));
     }
 
     void hold(List<Sealed> bids, boolean forced) {
@@ -297,8 +299,8 @@ public final class BidStore {
     }
 
     /** Confirms and returns those with a receipt that nothing is in the way of. A whole comparison must have followed them. */
-    List<Sealed> check(List<Sealed> given) {
-        List<Sealed> confirmed = given.stream()
+    List<Sealed> check(List<Sealed> compared) {
+        List<Sealed> confirmed = compared.stream()
                 .filter(change -> isUnchecked(change)
                         && receipt(change).isPresent()
                         && families().of(change).prevails(change))
@@ -314,7 +316,7 @@ public final class BidStore {
 
     /** Whether that was done before it had a receipt, and the trader has not asked for it again. */
     boolean isGivenUp(Sealed change) {
-        return givenNs(change).isPresent() && !isUnchecked(change) && isDoubtful(change);
+        return given(change).isPresent() && !isUnchecked(change) && isDoubtful(change);
     }
 
     /** Takes what validators have beyond an earlier state of this store, and returns those entries that it still lacked. */
@@ -333,7 +335,12 @@ public final class BidStore {
     /** Returns those that have no receipt, and forgets their refusals: from now on they hold funds again. */
     List<Sealed> sending(List<Sealed> entries) {
         entries.stream().filter(entry -> refusal(entry).isPresent()).forEach(entry -> add(new Resent(entry.slot())));
-        return entries.stream().filter(entry -> receipt(entry).isEmpty()).toList();
+        List<Sealed> due =
+                entries.stream().filter(entry -> receipt(entry).isEmpty()).toList();
+        due.stream()
+                .filter(entry -> entry.original().isPresent() && given(entry).isEmpty())
+                .forEach(change -> given(change, Moment.UNKNOWN));
+        return due;
     }
 
     /** Stores each entry's fate. It takes the lock itself. */
@@ -413,11 +420,13 @@ public final class BidStore {
                 forgetRefusal(slot);
             }
             case Given(Digest slot, long atNs) -> {
-                givenNs.put(slot, atNs);
+                given.put(slot, new Moment(atNs, Optional.empty()));
                 if (!receipts.containsKey(slot)) {
                     unchecked.add(slot);
                 }
             }
+            case Skew(Digest slot, long aheadNs) ->
+                given.computeIfPresent(slot, (_, at) -> at.or(Optional.of(aheadNs)));
             case Checked(Digest slot) -> unchecked.remove(slot);
             case Held bid -> {
                 held.put(bid.slot(), bid);

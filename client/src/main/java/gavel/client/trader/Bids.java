@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One account's bids in one auction. Every entry is on disk before it is sent, and every method is safe to repeat, after
@@ -81,6 +82,7 @@ public final class Bids {
     private final Courier courier;
     private final BidFinder finder;
     private final Changes changes;
+    private final Leftovers leftovers;
     private final Placements placements;
     private final Postponement postponement;
 
@@ -99,8 +101,10 @@ public final class Bids {
         this.finder = new BidFinder(store, comparisons);
         Dispatch dispatch =
                 new Dispatch(trader, accesses, comparisons, store, new Sealing(bidding.sealer(), auction.id(), shard));
-        this.changes = new Changes(trader, stage, store, finder, new Revisions(store), dispatch, courier, lookups);
-        this.placements = new Placements(trader, store, dispatch, courier, changes, views);
+        Revisions revisions = views.revisions();
+        this.changes = new Changes(trader, stage, store, finder, revisions, dispatch, courier);
+        this.leftovers = new Leftovers(trader, store, revisions, changes, lookups);
+        this.placements = new Placements(trader, store, dispatch, courier, changes, leftovers, views);
         this.postponement = new Postponement(trader, stage, accesses, comparisons, views);
     }
 
@@ -246,8 +250,7 @@ public final class Bids {
 
     /** Whether {@link #resend} has anything to do. It asks nothing. */
     public boolean hasUnfinished() {
-        return store.locked(
-                () -> !unfinished().isEmpty() || !changes.stuck(store.entries()).isEmpty());
+        return store.locked(() -> !unfinished().isEmpty() || leftovers.areStuck(store.entries()));
     }
 
     /**
@@ -264,8 +267,13 @@ public final class Bids {
             return;
         }
         Courier.Load load = store.locked(() -> Courier.Load.of(store, unfinished(), comparisons.next()));
-        var _ = courier.deliver(changes.withoutOutdated(load, List.of()), () -> false, progress);
-        changes.overrule(store.locked(store::entries), progress);
+        Comparisons.Outcome outcome =
+                courier.deliver(leftovers.withoutOutdated(load, List.of()), () -> false, progress);
+        leftovers.overrule(store.locked(store::entries), progress);
+        if (outcome.isWhole()) {
+            changes.shutOutWithdrawn(
+                    Stream.concat(load.due().stream(), load.held().stream()).toList());
+        }
     }
 
     /**

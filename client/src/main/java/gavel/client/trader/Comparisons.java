@@ -116,13 +116,13 @@ final class Comparisons {
     }
 
     private Outcome compare() {
-        record Before(boolean complete, List<Digest> slots, List<Sealed> held) {}
-        boolean ended = stage.lastHeard().hasEnded();
-        Before before = store.locked(() -> new Before(
-                store.isComplete(), store.entries().stream().map(Sealed::slot).toList(), store.held()));
-        if (before.complete()) {
+        if (store.locked(store::isComplete)) {
             return Outcome.WHOLE;
         }
+        record Before(List<Digest> slots, List<Sealed> held) {}
+        boolean ended = stage.lastHeard().hasEnded();
+        Before before = store.locked(
+                () -> new Before(store.entries().stream().map(Sealed::slot).toList(), store.held()));
         FoundEntries found;
         List<Note.Found> named;
         try {

@@ -36,9 +36,9 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
 
     /**
      * @param adding the positions of the steps that add a bid
-     * @param givenNs when the trader asked for each of the first steps, if they are changes
+     * @param given when the trader asked for each of the first steps, if they are changes
      */
-    record Plan(List<Step> steps, List<Integer> adding, List<Long> givenNs, Guard guard) {}
+    record Plan(List<Step> steps, List<Integer> adding, List<Moment> given, Guard guard) {}
 
     /** @param entries one for each step */
     record Ready(List<Step> steps, List<Sealed> entries, Courier.Load load) {}
@@ -83,11 +83,11 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
             store.add(fresh);
             for (int i = 0; i < steps.size(); i++) {
                 Sealed entry = entries.get(i);
-                if (i < plan.givenNs().size() && !(steps.get(i) instanceof Sealing.Overtaken)) {
-                    store.given(entry, plan.givenNs().get(i));
+                if (i < plan.given().size() && !(steps.get(i) instanceof Sealing.Overtaken)) {
+                    store.given(entry, plan.given().get(i));
                 } else if (!(steps.get(i) instanceof Sealing.Stored)
                         && entry.original().isPresent()) {
-                    store.given(entry, trader.givenNs());
+                    store.given(entry, trader.given());
                 }
             }
             List<Sealed> added = plan.adding().stream().map(entries::get).toList();

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ final class Family {
             now.states().put(entry.slot(), imposed == null || staysRefused ? own : imposed);
             if (own != State.REFUSED) {
                 nextWithdraws = entry.isWithdrawal();
-                bidFollows |= !entry.isWithdrawal();
+                bidFollows |= !entry.isWithdrawal() && !(own == State.UNCONFIRMED && imposed == State.WITHDRAWN);
                 endsWithdrawn |= !bidFollows;
                 State effect = own == State.UNCONFIRMED ? own : bidFollows ? State.REPLACED : State.WITHDRAWN;
                 if (entry.revision() > 0) {
@@ -157,7 +158,7 @@ final class Family {
 
     /** Whether the change, once it has a receipt, overrides all that another copy of the folder sealed. */
     boolean prevails(Sealed change) {
-        return rivals(change).isEmpty() && stray().isEmpty();
+        return rivals(change).isEmpty() && stray().isEmpty() && !doubles(change);
     }
 
     /** Another copy's entries that override this one, and any that has the same revision, since only one of those counts. */
@@ -170,11 +171,60 @@ final class Family {
         for (Sealed other : members()) {
             if (other.equals(entry)) {
                 later = true;
-            } else if ((later && store.isFound(other)) || isTie(entry, other)) {
+            } else if (((later && store.isFound(other)) || isTie(entry, other))
+                    && !(isLastPossible(entry) && other.isWithdrawal())) {
                 rivals.add(other);
             }
         }
         return rivals;
+    }
+
+    /** Whether it is a withdrawal that nothing can override. */
+    static boolean isLastPossible(Sealed entry) {
+        return entry.isWithdrawal() && entry.revision() == Change.MAX_REVISION;
+    }
+
+    /** Another copy's changes that this folder did not know of when it sealed the entry, in the order of precedence. */
+    List<Sealed> foundSince(Sealed entry) {
+        if (store.foundCount() == 0) {
+            return List.of();
+        }
+        Set<Sealed> since = store.families().onLot(entry.wish().lot()).stream()
+                .dropWhile(other -> !other.equals(entry))
+                .collect(Collectors.toSet());
+        return foundChanges().stream().filter(since::contains).toList();
+    }
+
+    /** In the order of precedence. */
+    List<Sealed> foundChanges() {
+        return members().stream()
+                .filter(entry -> store.isFound(entry) && entry.original().isPresent())
+                .toList();
+    }
+
+    /** Whether it is a replacement that was sealed without knowing that another copy's last word is a withdrawal. */
+    private boolean revives(Sealed change) {
+        List<Sealed> unseen = foundSince(change);
+        return store.isOwnBid(change) && !unseen.isEmpty() && unseen.getLast().isWithdrawal();
+    }
+
+    /** The same if it is unconfirmed, and would bring the bid back beside another. */
+    boolean doubles(Sealed change) {
+        return store.isUnchecked(change) && revives(change) && hasNeighbour();
+    }
+
+    /** Whether another of the account's bids on the lot stands. */
+    boolean hasNeighbour() {
+        Families families = store.families();
+        return families.onLot(last().wish().lot()).stream()
+                .anyMatch(other -> !families.of(other).equals(this) && families.stands(other));
+    }
+
+    /** This folder's latest instruction, if it must not count, and yet could undo another copy's withdrawal. */
+    Optional<Sealed> unwanted() {
+        return last(entry -> !store.isFound(entry))
+                .filter(change ->
+                        (doubles(change) || (store.isGivenUp(change) && revives(change))) && !isOutranked(change));
     }
 
     private static boolean isTie(Sealed a, Sealed b) {
@@ -195,7 +245,7 @@ final class Family {
 
     /** The latest change that was asked for from this folder. */
     Optional<Sealed> lastGiven() {
-        return last(entry -> store.givenNs(entry).isPresent());
+        return last(entry -> store.given(entry).isPresent());
     }
 
     /** Whether a withdrawal has a receipt, and no later instruction may stand. */
@@ -209,7 +259,7 @@ final class Family {
 
     /** Whether another copy's last change is a withdrawal, which nothing from this folder overrides. */
     boolean isWithdrawnElsewhere() {
-        return last(entry -> store.isFound(entry) || rivals(entry).isEmpty())
+        return last(entry -> store.isFound(entry) || (rivals(entry).isEmpty() && !doubles(entry)))
                 .filter(entry -> store.isFound(entry) && entry.isWithdrawal())
                 .isPresent();
     }
@@ -218,9 +268,9 @@ final class Family {
         return members().stream().filter(store::isOwnBid);
     }
 
-    /** The latest instruction that was not refused. */
+    /** The latest instruction that was not refused, unless it was given up. */
     Optional<Sealed> meant() {
-        return last(entry -> store.refusal(entry).isEmpty());
+        return last(entry -> store.refusal(entry).isEmpty()).filter(entry -> !store.isGivenUp(entry));
     }
 
     /** The latest instruction that counts or may count, or else the latest of all. */
@@ -245,11 +295,12 @@ final class Family {
                 .isPresent();
     }
 
-    /** The latest bid that was not refused or turned away, or else the latest of all: what a change starts from. */
+    /** The latest bid that was not refused, turned away or given up, or else the latest of all: what a change starts from. */
     Sealed latestBid() {
         return last(entry -> !entry.isWithdrawal()
                         && state(entry) != State.REFUSED
                         && store.objection(entry).isEmpty()
+                        && !store.isGivenUp(entry)
                         && (store.isFound(entry)
                                 || store.receipt(entry).isPresent()
                                 || rivals(entry).isEmpty()))
@@ -292,8 +343,10 @@ final class Family {
                 store.receipt(end).isPresent() ? end.slot() : end.original().orElse(end.slot()));
     }
 
+    /** Only another withdrawal may be sealed level with one that nothing can override. */
     static Change after(Sealed change) {
-        return new Change(change.original().orElseThrow(), change.revision()).next();
+        Change same = new Change(change.original().orElseThrow(), change.revision());
+        return isLastPossible(change) ? same : same.next();
     }
 
     /**

@@ -68,6 +68,7 @@ final class LastWords {
         Map<Content, OwnBid> history = new LinkedHashMap<>();
         family.ownBids().forEach(bid -> history.put(new Content(bid.wish()), views.of(bid)));
         boolean contested = !family.rivals(last).isEmpty()
+                || views.revisions().mayBeOutdated(last)
                 || family.lastUnchecked()
                         .filter(own ->
                                 !own.isWithdrawal() && !family.rivals(own).isEmpty())

@@ -51,6 +51,10 @@ public sealed interface Note {
     @Tag(7)
     record Given(Digest slot, long atNs) implements Note {}
 
+    /** The validators' clocks were so far ahead of the time in the {@link Given} before this. */
+    @Tag(13)
+    record Skew(Digest slot, long aheadNs) implements Note {}
+
     /** Its rank among the changes of other copies is settled, so it is never sealed again. */
     @Tag(8)
     record Checked(Digest slot) implements Note {}

@@ -13,7 +13,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Places each wish once. Hold no lock. */
-record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier courier, Changes changes, Views views) {
+record Placements(
+        Trader trader,
+        BidStore store,
+        Dispatch dispatch,
+        Courier courier,
+        Changes changes,
+        Leftovers leftovers,
+        Views views) {
     /** Makes every check, but reports further bids and does not refuse them. */
     List<Bids.Planned> preview(List<Wish> wishes, boolean force) {
         Access access = dispatch.accesses().current();
@@ -29,8 +36,9 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
     private List<Bids.Planned> preview(Access access, List<Wish> wishes, boolean force) {
         return store.locked(() -> {
             List<Repeats.Match> matches = Repeats.match(store, wishes);
-            Iterator<Step> steps =
-                    plan(access, matches, new Consent(force, true)).steps().iterator();
+            Iterator<Step> steps = plan(access, matches, new Consent(force, true), trader.given())
+                    .steps()
+                    .iterator();
             return matches.stream()
                     .map(match -> new Bids.Planned(
                             match.wish(),
@@ -48,14 +56,18 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
     }
 
     Bids.Placed place(List<Wish> wishes, Consent consent, Progress progress) {
+        Moment given = trader.given();
         Dispatch.Ready ready =
-                dispatch.store(access -> plan(access, Repeats.match(store, wishes), consent), this::decisive);
+                dispatch.store(access -> plan(access, Repeats.match(store, wishes), consent, given), this::decisive);
         Outcome outcome =
-                courier.deliver(changes.withoutOutdated(ready.load(), ready.entries()), () -> false, progress);
+                courier.deliver(leftovers.withoutOutdated(ready.load(), ready.entries()), () -> false, progress);
         int repeats = (int)
                 ready.steps().stream().filter(Sealing.Repeat.class::isInstance).count();
         if (repeats > 0 || !ready.load().changes().isEmpty()) {
-            changes.overrule(ready.entries(), progress);
+            leftovers.overrule(ready.entries(), progress);
+        }
+        if (outcome.isWhole() && !consent.coversEverything()) {
+            changes.shutOutWithdrawn(ready.entries());
         }
         return store.locked(() -> {
             long kept = ready.load().held().stream().filter(store::mayDouble).count();
@@ -75,7 +87,7 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
     }
 
     /** One step for each match. It throws {@link Mistakes}. Hold the lock. */
-    private Dispatch.Plan plan(Access access, List<Repeats.Match> matches, Consent consent) {
+    private Dispatch.Plan plan(Access access, List<Repeats.Match> matches, Consent consent, Moment given) {
         List<String> mistakes = Repeats.mistakes(store, matches, consent);
         List<Step> steps = new ArrayList<>();
         List<Integer> adding = new ArrayList<>();
@@ -89,7 +101,8 @@ record Placements(Trader trader, BidStore store, Dispatch dispatch, Courier cour
                         .check(
                                 match.wish(),
                                 access.account().balance().deposit(),
-                                match.displaces().map(Family::nextChange),
+                                match.displaces()
+                                        .map(family -> changes.revisions().next(family, given)),
                                 consent.force(),
                                 mistakes)
                         .ifPresent(bid -> {

@@ -13,11 +13,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,17 +203,92 @@ final class Postponement {
      */
     List<Optional<OwnBid>> takenBack(List<Wish> wishes, boolean force) {
         List<AuctionInfo> run = Futures.await(earlier());
-        Map<Content, List<Word>> known = byContent(run);
-        if (wishes.stream().noneMatch(wish -> known.containsKey(new Content(wish)))) {
+        if (run.isEmpty()) {
             return wishes.stream().map(_ -> Optional.<OwnBid>empty()).toList();
         }
         BidStore store = views.store();
-        if (store.locked(() -> Repeats.match(store, wishes).stream()
-                .anyMatch(match -> match.stored().isEmpty()))) {
-            var _ = compared(run, force);
+        List<Wish> fresh = store.locked(() -> Repeats.match(store, wishes).stream()
+                .filter(match -> match.stored().isEmpty())
+                .map(Repeats.Match::wish)
+                .toList());
+        if (!force && !fresh.isEmpty()) {
+            requireKnown(run, fresh);
+        } else if (repeatsAny(run, fresh)) {
+            var _ = compared(run, true);
         }
         Map<Content, List<Word>> compared = byContent(run);
         return store.locked(() -> takenBack(Repeats.match(store, wishes), compared));
+    }
+
+    /**
+     * Throws unless the folder knows what became of the bids on these lots in the cancelled listings. Whoever forces that
+     * forces the wishes' own slips too, so it names them.
+     */
+    private void requireKnown(List<AuctionInfo> run, List<Wish> wishes) {
+        List<String> mistakes;
+        try {
+            mistakes = changedElsewhere(run, wishes);
+        } catch (ClusterException e) {
+            throw new ClusterException(
+                    e.isRefusal(),
+                    Stream.concat(Stream.of(e.getMessage()), slips(wishes).stream())
+                            .collect(Collectors.joining("\n")));
+        }
+        if (!mistakes.isEmpty()) {
+            Mistakes.throwIfAny(
+                    Bids.NOTHING_SENT,
+                    Stream.concat(mistakes.stream(), slips(wishes).stream()).toList());
+        }
+    }
+
+    private boolean repeatsAny(List<AuctionInfo> run, List<Wish> wishes) {
+        Map<Content, List<Word>> known = byContent(run);
+        return wishes.stream().anyMatch(wish -> known.containsKey(new Content(wish)));
+    }
+
+    private List<String> slips(List<Wish> wishes) {
+        Access access = accesses.recent();
+        List<String> slips = new ArrayList<>();
+        wishes.forEach(wish ->
+                access.terms().check(wish, access.account().balance().deposit(), Optional.empty(), false, slips));
+        return slips;
+    }
+
+    /** A mistake for each new wish whose lot had a bid that only another copy of the folder placed, and then changed. */
+    private List<String> changedElsewhere(List<AuctionInfo> run, List<Wish> wishes) {
+        Set<String> lots = new HashSet<>();
+        for (Bids listing : repeatsAny(run, wishes) ? compared(run, false) : comparedIfPossible(run)) {
+            BidStore old = listing.views().store();
+            lots.addAll(old.<List<String>>locked(() -> old.foundCount() == 0
+                    ? List.of()
+                    : old.families().all().stream()
+                            .filter(family -> family.latestOwnBid().isEmpty()
+                                    && !family.foundChanges().isEmpty())
+                            .map(family -> family.last().wish().lot())
+                            .toList()));
+        }
+        Map<Content, List<Word>> known = byContent(run);
+        return wishes.stream()
+                .filter(wish -> lots.contains(wish.lot()) && !known.containsKey(new Content(wish)))
+                .map(wish -> wish.mistake(
+                        "amount",
+                        ("this folder is an old copy, and another copy withdrew or replaced a bid on %s before the auction was "
+                                        + "postponed, which may be this one. Use the newest copy (force it if you mean it)")
+                                .formatted(wish.lot())))
+                .toList();
+    }
+
+    /** For bids that repeat none that the folder knows. A listing that is archived or takes another key stops none of those. */
+    private List<Bids> comparedIfPossible(List<AuctionInfo> run) {
+        List<Bids> listings = run.stream().map(trader::bids).toList();
+        for (Bids listing : listings) {
+            Comparisons.Outcome outcome =
+                    comparisons.briefly(listing.comparisons().next());
+            if (!outcome.isRefused() && !comparisons.wasWhole()) {
+                outcome.require();
+            }
+        }
+        return listings;
     }
 
     private List<Optional<OwnBid>> takenBack(List<Repeats.Match> matches, Map<Content, List<Word>> byContent) {

@@ -27,7 +27,7 @@ public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<
 
     public enum State {
         PENDING,
-        /** This very withdrawal has a receipt, and no form of the bid is left. */
+        /** This very withdrawal has a receipt, or a later one of another copy has, and no form of the bid is left. */
         CONFIRMED,
         FAILED
     }
@@ -72,6 +72,10 @@ public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<
         }
         if (store.verdict(withdrawal).isPresent()) {
             return State.FAILED;
+        }
+        if (store.isGivenUp(withdrawal)) {
+            Sealed theirs = family.foundChanges().getLast();
+            return theirs.isWithdrawal() && store.receipt(theirs).isPresent() ? State.CONFIRMED : State.FAILED;
         }
         if (store.isUnconfirmed(withdrawal) || family.unfinished().findAny().isPresent()) {
             return State.PENDING;

@@ -4,6 +4,7 @@ import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Sealing.Step;
+import gavel.protocol.bid.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,9 +12,16 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Works out what must be sealed for a change to override all else that the store knows of its bid. Hold the store's lock. */
-record Revisions(BidStore store) {
-    /** @param givenNs when the trader asked for the change, by this machine's clock */
-    record Target(Sealed bid, long givenNs) {}
+record Revisions(BidStore store, long closeNs) {
+    /** How many changes in a row a client that counts is taken to lose at most. */
+    private static final int MOST_UNSEEN = 16;
+
+    /** @param given when the trader asked for the change */
+    record Target(Sealed bid, Moment given) {
+        Target or(Optional<Long> presentAheadNs) {
+            return new Target(bid, given.or(presentAheadNs));
+        }
+    }
 
     /** Ends a plan that was tried without the account's funds, and needs them. */
     static final class FundsNeeded extends RuntimeException {
@@ -36,19 +44,24 @@ record Revisions(BidStore store) {
             Repricing repricing = repricings.get(i);
             Sealed old = family.latestBid();
             Sealed last = family.last();
-            if (isOvertaken(bids.get(i))) {
-                steps.add(new Sealing.Overtaken(family.lastGiven().orElseThrow()));
-            } else if (family.isWithdrawn() || wouldDouble(old)) {
+            Optional<Sealed> later = overtaker(bids.get(i));
+            if (later.isPresent()) {
+                steps.add(new Sealing.Overtaken(later.get()));
+            } else if (family.isWithdrawn() || Family.isLastPossible(last) || wouldDouble(old)) {
                 mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
             } else if (isOutdated(family, repricing)) {
                 mistakes.add(
                         "the bid on " + old.wish().lot() + " has been changed since the preview: preview it again");
             } else if (store.isOwnBid(last)
-                    && family.prevails(last)
+                    && isRepeatable(last)
                     && last.wish().amount().equals(repricing.amount())
                     && last.deposit().equals(repricing.deposit().orElse(old.deposit()))) {
                 steps.add(new Sealing.Repeat(last));
                 raisesCents.add(Math.max(0, last.deposit().cents() - family.heldCents()));
+            } else if (last.revision() >= Change.MAX_REVISION - 1) {
+                mistakes.add(repricing
+                        .bid()
+                        .mistake("the bid has been changed too often: withdraw it, and place a new one"));
             } else {
                 Wish wish = new Wish(
                         old.wish().lot(),
@@ -56,7 +69,12 @@ record Revisions(BidStore store) {
                         repricing.deposit().or(old.wish()::deposit),
                         family.latestOwnBid().orElse(old).wish().reference(),
                         repricing.bid().row());
-                terms.check(wish, Optional.of(old.deposit()), Optional.of(family.nextChange()), force, mistakes)
+                terms.check(
+                                wish,
+                                Optional.of(old.deposit()),
+                                Optional.of(next(family, bids.get(i).given())),
+                                force,
+                                mistakes)
                         .ifPresent(bid -> {
                             steps.add(bid);
                             raisesCents.add(Math.max(0, bid.deposit().cents() - family.heldCents()));
@@ -68,6 +86,11 @@ record Revisions(BidStore store) {
         }
         Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
         return steps;
+    }
+
+    /** Nothing sends one that was given up, so asking for the same again is a new change. */
+    private boolean isRepeatable(Sealed last) {
+        return store.families().of(last).prevails(last) && !store.isGivenUp(last);
     }
 
     /** Whether the folder has made another change than this one since its preview. */
@@ -88,22 +111,104 @@ record Revisions(BidStore store) {
 
     private Step withdrawal(Target target) {
         Family family = store.families().of(target.bid());
-        if (isOvertaken(target)) {
-            return new Sealing.Overtaken(family.lastGiven().orElseThrow());
+        Optional<Sealed> later = overtaker(target);
+        if (later.isPresent()) {
+            return new Sealing.Overtaken(later.get());
         }
-        return isWithdrawal(family.last()) && family.prevails(family.last())
+        return isWithdrawal(family.last()) && isRepeatable(family.last())
                 ? new Sealing.Repeat(family.last())
-                : new Sealing.Withdrawal(family.latestBid(), family.nextChange());
+                : new Sealing.Withdrawal(family.latestBid(), next(family, target.given()));
     }
 
-    /** Whether a later change was stored while this one waited. A time in the future only shows that the clock was set back. */
-    private boolean isOvertaken(Target target) {
-        return store.families()
-                .of(target.bid())
-                .lastGiven()
-                .flatMap(store::givenNs)
-                .filter(atNs -> atNs > target.givenNs() && atNs <= Times.nowNs())
-                .isPresent();
+    /** The same for {@link Family#unwanted} replacements. Only another copy's later replacement overtakes these. */
+    List<Step> withdrawalsOver(List<Target> changes) {
+        return changes.stream()
+                .map(target -> {
+                    Sealed theirs =
+                            store.families().of(target.bid()).foundChanges().getLast();
+                    return theirs.isWithdrawal()
+                            ? withdrawal(new Target(
+                                    target.bid(), new Moment(target.given().localNs(), Optional.empty())))
+                            : new Sealing.Overtaken(theirs);
+                })
+                .toList();
+    }
+
+    /** One step for each of these withdrawn bids, which puts it beyond any replacement. */
+    List<Step> lastPossible(List<Target> bids) {
+        return bids.stream()
+                .map(target -> store.families().of(target.bid()))
+                .<Step>map(family -> Family.isLastPossible(family.last())
+                        ? new Sealing.Repeat(family.last())
+                        : new Sealing.Withdrawal(
+                                family.latestBid(), family.nextChange().atLeast(Change.MAX_REVISION)))
+                .toList();
+    }
+
+    /** It outranks what the folder knows of and, by the time in its revision, what another copy may have left on its way. */
+    Change next(Family family, Moment given) {
+        return family.nextChange().atLeast(revisionAt(given));
+    }
+
+    /** The last of these changes of another copy's that got its receipt after that moment, and may have been given after it. */
+    Optional<Sealed> lastAfter(List<Sealed> others, Moment given) {
+        return others.reversed().stream()
+                .filter(other -> !isDatedBefore(other, given)
+                        && store.receipt(other)
+                                .filter(receipt -> receipt.rank().stampNs() > given.clusterNs())
+                                .isPresent())
+                .findFirst();
+    }
+
+    /** Whether only its receipt, which it lacks so far, can show that it was not given after that moment. */
+    boolean isUndated(Sealed other, Moment given) {
+        return store.isDoubtful(other) && !isDatedBefore(other, given);
+    }
+
+    /** Whether it is unconfirmed, and another copy has made a change that may be later, whatever their revisions. */
+    boolean mayBeOutdated(Sealed change) {
+        Moment given = store.given(change).orElse(Moment.UNKNOWN);
+        return store.isUnconfirmed(change)
+                && !store.isFound(change)
+                && store.families().of(change).foundSince(change).stream()
+                        .anyMatch(other ->
+                                !isDatedBefore(other, given) && !(other.isWithdrawal() && change.isWithdrawal()));
+    }
+
+    /** Other clients only count, so a revision tells the time only after a leap from this folder's own entries. */
+    private boolean isDatedBefore(Sealed other, Moment given) {
+        if (other.revision() >= revisionAt(given)) {
+            return false;
+        }
+        int lowest = other.revision();
+        for (Sealed entry : store.families().of(other).members().reversed()) {
+            if (entry.revision() < lowest && entry.revision() >= lowest - MOST_UNSEEN) {
+                if (!store.isFound(entry)) {
+                    return false;
+                }
+                lowest = entry.revision();
+            }
+        }
+        return lowest > MOST_UNSEEN;
+    }
+
+    int revisionAt(Moment given) {
+        return Change.revisionAt(closeNs - given.clusterNs());
+    }
+
+    /**
+     * A later change that was made while this one waited, here or in another copy. A time in the future only shows that the
+     * clock was set back.
+     */
+    private Optional<Sealed> overtaker(Target target) {
+        Family family = store.families().of(target.bid());
+        Moment given = target.given();
+        return family.lastGiven()
+                .filter(change -> {
+                    long atNs = store.given(change).orElseThrow().localNs();
+                    return atNs > given.localNs() && atNs <= Times.nowNs();
+                })
+                .or(() -> given.aheadNs().flatMap(_ -> lastAfter(family.foundChanges(), given)));
     }
 
     /** What else must arrive for a bid's last change to stand alone. Only folders of older releases lead to any. */
@@ -128,12 +233,8 @@ record Revisions(BidStore store) {
 
     /** Whether replacing this bid would bring it back after another copy withdrew it, beside one that stands on its lot. */
     boolean wouldDouble(Sealed bid) {
-        Families families = store.families();
-        Family family = families.of(bid);
-        return store.foundCount() > 0
-                && family.isWithdrawnElsewhere()
-                && families.onLot(bid.wish().lot()).stream()
-                        .anyMatch(other -> !families.of(other).equals(family) && families.stands(other));
+        Family family = store.families().of(bid);
+        return store.foundCount() > 0 && family.isWithdrawnElsewhere() && family.hasNeighbour();
     }
 
     /** Another copy's withdrawal is relied on only with its receipt. */

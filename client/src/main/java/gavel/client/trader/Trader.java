@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,8 +130,8 @@ public final class Trader {
         return auctions;
     }
 
-    long givenNs() {
-        return Times.toNs(given.instant());
+    Moment given() {
+        return new Moment(Times.toNs(given.instant()), Optional.empty());
     }
 
     Client client() {

@@ -26,7 +26,7 @@ record Views(BidStore store, AuctionStage stage) {
         });
     }
 
-    /** Another copy's earlier change overrides it for now, but {@link Changes#overrule} may yet make its amount stand. */
+    /** Another copy's earlier change overrides it for now, but {@link Leftovers#overrule} may yet make its amount stand. */
     private boolean mayBeSealedAgain(Sealed bid) {
         if (store.foundCount() == 0
                 || !store.isUnchecked(bid)
@@ -34,11 +34,14 @@ record Views(BidStore store, AuctionStage stage) {
             return false;
         }
         Family family = store.families().of(bid);
-        long givenNs = store.givenNs(bid).orElseThrow();
         return !family.isFollowedHere(bid)
-                && family.rivals(bid).stream()
-                        .flatMap(rival -> store.receipt(rival).stream())
-                        .noneMatch(receipt -> receipt.rank().stampNs() > givenNs);
+                && revisions()
+                        .lastAfter(family.rivals(bid), store.given(bid).orElseThrow())
+                        .isEmpty();
+    }
+
+    Revisions revisions() {
+        return new Revisions(store, stage.lastHeard().closeNs());
     }
 
     /** A replacement that was never sealed, because {@code later} was stored first. */

@@ -12,6 +12,12 @@ import gavel.wire.Digest;
 public record Change(Digest original, int revision) {
     public static final int MAX_REVISION = 0xFFFF;
 
+    /** It leaves a quarter of the revisions for changes that come faster than {@link #revisionAt} rises. */
+    private static final int REVISION_AT_CLOSE = 0xC000;
+
+    private static final int STEPS_PER_E_FOLD = 6_000;
+    private static final double EVEN_PACE_NS = 600e9;
+
     public Change {
         if (original.equals(Digest.ZERO)) {
             throw new IllegalArgumentException("a change must name a slot");
@@ -24,6 +30,20 @@ public record Change(Digest original, int revision) {
     /** The first change to the bid in this slot. */
     public static Change first(Digest original) {
         return new Change(original, 1);
+    }
+
+    /**
+     * The least revision for a change that is given this long before the close. It lets a sender outrank earlier changes
+     * that it has never seen. It rises every 0.1 s at the close, every 0.7 s an hour before and every 15 s a day before.
+     */
+    public static int revisionAt(long untilCloseNs) {
+        double below = STEPS_PER_E_FOLD * Math.log1p(Math.max(0, untilCloseNs) / EVEN_PACE_NS);
+        return Math.max(1, REVISION_AT_CLOSE - (int) below);
+    }
+
+    /** This change, with a higher revision if its own is below {@code least}. */
+    public Change atLeast(int least) {
+        return new Change(original, Math.max(revision, least));
     }
 
     /** The change that overrides this one and every earlier one, whichever of them arrive. */

@@ -27,16 +27,21 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     public EmbeddedCluster(Path dir, int validators, int threshold)
             throws IOException, InterruptedException, ExecutionException {
-        this(dir, validators, threshold, UnaryOperator.identity(), _ -> true);
+        this(dir, validators, threshold, UnaryOperator.identity(), SocketWatcher.NONE, _ -> true);
     }
 
-    /** The same with a test's hand on each validator's host, and on which requests its API sees. */
+    /** The same with a test's hand on each validator's host and connections, and on which requests its API sees. */
     public EmbeddedCluster(
-            Path dir, int validators, int threshold, UnaryOperator<Host> wrap, Predicate<Incoming> requests)
+            Path dir,
+            int validators,
+            int threshold,
+            UnaryOperator<Host> wrap,
+            SocketWatcher sockets,
+            Predicate<Incoming> requests)
             throws IOException, InterruptedException, ExecutionException {
         folder = ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback());
         for (NodeConfig config : holdCeremony(folder)) {
-            nodes.add(Node.start(config, wrap, (_, _) -> true, SocketWatcher.NONE, requests));
+            nodes.add(Node.start(config, wrap, (_, _) -> true, sockets, requests));
         }
     }
 

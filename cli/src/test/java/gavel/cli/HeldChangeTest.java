@@ -1,0 +1,162 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Bids;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Trader;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Entries;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One copy of a folder changes a bid without knowing what another has done, or has left on its way. */
+class HeldChangeTest extends Market {
+    private static final Duration LONG_AGO = Duration.ofMinutes(10);
+    private static final Duration RECENTLY = Duration.ofMinutes(1);
+
+    @AfterEach
+    void cancel() {
+        ok("exchange cancel %s --reason Done", name);
+    }
+
+    @Test
+    void replacementsThatArriveLateDoNotUndoAStandbysWithdrawal() throws IOException {
+        Path standby = standby("gone");
+        Entries held = heldReplacements();
+        ok("bid withdraw north --account %s", standby);
+        deliver(held);
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void norItsLowerPrice() throws IOException {
+        Path standby = standby("lowered");
+        Entries held = heldReplacements();
+        ok("bid replace north 50 --account %s", standby);
+        deliver(held);
+        assertThat(latest(standby)).containsExactly("50.00");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "within one step of the clock, the copy that has sealed more changes has the higher revision",
+            withExceptions = AssertionError.class)
+    void evenWithinOneStepOfTheClock() throws IOException {
+        close = DISTANT;
+        Path standby = standby("quick");
+        Entries held = heldReplacements();
+        ok("bid withdraw north --account %s", standby);
+        deliver(held);
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void aCommandThatWasHeldUpDoesNotSealItselfAgainOverALaterChange() throws IOException {
+        Path standby = standby("frozen");
+        ok("bid withdraw north --account %s", standby);
+        assertThat(given(LONG_AGO, bids -> replace(bids, 190)).describe()).isEqualTo("withdrawn");
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void anEarlierChangeThatArrivesFirstDoesNotHaveALaterOneGivenUp() throws IOException {
+        Path standby = standby("both");
+        Entries held = heldReplacements();
+        weather.withoutQuorum(() -> run("bid withdraw north --account %s", standby));
+        deliver(held);
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void aReplacementThatCannotBeComparedDoesNotBringABidBackBesideItsSuccessor() throws IOException {
+        Path old = standby("shut");
+        given(RECENTLY, bids -> bids.withdraw("north"));
+        ok("bid place north 150");
+        weather.withoutComparisons(() -> run("bid replace north 190 --account %s", old));
+        assertThat(latest(old)).containsExactlyInAnyOrder("", "150.00");
+        ok(
+                "bid withdraw %s --account %s",
+                withBids(old, Bids::stored).getFirst().slot(), old);
+    }
+
+    @Test
+    void andIfTheWithdrawalWasLeftOpenToThatItIsRepeated() throws IOException {
+        Path old = standby("open");
+        given(RECENTLY, bids -> bids.withdraw("north"));
+        ok("bid place north 150 --force --further");
+        String slot = withBids(old, Bids::stored).getFirst().slot().toString();
+        assertThatThrownBy(() -> withBids(old, bids -> bids.replace(slot, new Money(19_000), Optional.empty(), false)))
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContaining("the bid is withdrawn");
+        assertThat(latest(old)).containsExactlyInAnyOrder("", "150.00");
+    }
+
+    /** Bids 100 on north, and returns a copy of the folder. */
+    private Path standby(String account) throws IOException {
+        open(account);
+        ok("bid place north 100");
+        return copy();
+    }
+
+    /** Two that were given a minute ago, and that no validator has taken. */
+    private Entries heldReplacements() throws IOException {
+        List<Entries> held = new ArrayList<>();
+        for (int euros : List.of(180, 190)) {
+            weather.withoutReceipts(() -> given(RECENTLY, bids -> replace(bids, euros)));
+            held.add(lastSealed().entry());
+        }
+        return Entries.concat(held);
+    }
+
+    private <T> T given(Duration ago, Function<Bids, T> work) {
+        InstantSource then = InstantSource.fixed(Instant.now().minus(ago));
+        return withCluster(client ->
+                work.apply(new Trader(client, AccountFolder.open(folder.resolve(name)), then).bids(auction())));
+    }
+
+    private static OwnBid replace(Bids bids, int euros) {
+        return bids.replace("north", new Money(100L * euros), Optional.empty(), false);
+    }
+
+    private static Bids resend(Bids bids) {
+        bids.resend(Progress.NONE);
+        return bids;
+    }
+
+    private void deliver(Entries entries) {
+        AuctionInfo auction = auction();
+        withCluster(client -> Futures.await(Futures.all(
+                        client.bidding(auction.id(), auction.closeNs(), 0).send(entries))))
+                .forEach(fate -> assertThat(fate.rank()).isPresent());
+    }
+
+    /** The amounts with each bid's highest revision by the validators' entries, and a blank for a withdrawal. */
+    private List<String> latest(Path other) {
+        return withCluster(client -> {
+            OpenBook book = new OpenBook(name);
+            book.read(client, folder.resolve(name), auction());
+            book.read(client, other, auction());
+            return book.latest(client, auction()).stream()
+                    .flatMap(bid -> bid.stream().map(OpenBook.Entry::euros).distinct())
+                    .toList();
+        });
+    }
+}

@@ -1,0 +1,128 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.client.trader.BidStore.Sealed;
+import gavel.client.trader.Revisions.Target;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finishes the changes that a folder holds unconfirmed, or gives them up where the trader has since said otherwise from
+ * another copy. Another copy's change with no receipt yet may be earlier or later, and leaves that open. Hold no lock.
+ */
+record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes changes, Lookups lookups) {
+    /** Whether {@link #overrule} has anything to do. Hold the lock. */
+    boolean areStuck(List<Sealed> bids) {
+        return !stuck(bids).isEmpty() || !changes.unwanted(bids).isEmpty();
+    }
+
+    /** Seals again this folder's unconfirmed changes to these bids, where another copy's earlier ones are in their way. */
+    void overrule(List<Sealed> bids, Progress progress) {
+        changes.withdrawUnwanted(bids, progress);
+        List<Sealed> stuck = store.locked(() -> stuck(bids));
+        if (stuck.isEmpty()) {
+            return;
+        }
+        lookups.receiptsIfAny(store.locked(() -> stuck.stream()
+                .flatMap(change -> store.families().of(change).rivals(change).stream())
+                .filter(store::isDoubtful)
+                .toList()));
+        Optional<Long> aheadNs = aheadNs();
+        changes.sealAgain(store.locked(() -> givenLast(stuck(stuck), aheadNs)), progress);
+    }
+
+    /**
+     * The load without the stored changes that might undo a later one from another copy. They wait for the load's
+     * comparison, and one that has been overridden since is given up.
+     *
+     * @param asked those that the trader has just asked for, which go whatever was done before
+     */
+    Courier.Load withoutOutdated(Courier.Load load, List<Sealed> asked) {
+        Set<Sealed> old = new HashSet<>(load.changes());
+        asked.forEach(old::remove);
+        old.retainAll(new HashSet<>(load.due()));
+        if (old.isEmpty()) {
+            return load;
+        }
+        Set<Sealed> kept = Futures.join(load.compared()).isWhole() ? giveUpOutdated(old) : old;
+        List<Sealed> due =
+                load.due().stream().filter(entry -> !kept.contains(entry)).toList();
+        return new Courier.Load(due, load.held(), load.changes(), load.compared());
+    }
+
+    /** Returns those that must not be sent, which are all if the cluster cannot say when the other copy's were made. */
+    private Set<Sealed> giveUpOutdated(Set<Sealed> old) {
+        List<Sealed> others = store.locked(() -> old.stream()
+                .flatMap(change -> store.families().of(change).foundSince(change).stream())
+                .toList());
+        if (others.isEmpty()) {
+            return Set.of();
+        }
+        Optional<Long> aheadNs;
+        try {
+            lookups.receipts(
+                    store.locked(() -> others.stream().filter(store::isDoubtful).toList()), Progress.NONE);
+            aheadNs = aheadNs();
+        } catch (ClusterException _) {
+            return old;
+        }
+        return store.locked(() -> {
+            Set<Sealed> kept = new HashSet<>();
+            for (Sealed change : old) {
+                Family family = store.families().of(change);
+                List<Sealed> unseen = family.foundSince(change);
+                Moment given = given(change, aheadNs);
+                if (family.isOutranked(change)) {
+                    continue;
+                }
+                if (revisions.lastAfter(unseen, given).isPresent()) {
+                    store.giveUp(change);
+                    kept.add(change);
+                } else if (family.doubles(change)
+                        || unseen.stream().anyMatch(other -> revisions.isUndated(other, given))) {
+                    kept.add(change);
+                }
+            }
+            return kept;
+        });
+    }
+
+    /** The folder's unconfirmed changes to these bids that a receipt alone would not make stand. Hold the lock. */
+    private List<Sealed> stuck(List<Sealed> bids) {
+        return bids.stream()
+                .map(store.families()::of)
+                .distinct()
+                .flatMap(family -> family.lastUnchecked().stream())
+                .filter(change -> !store.isHeld(change) && revisions.fallsShort(change))
+                .toList();
+    }
+
+    /** Those that were given after all their rivals had receipts. */
+    private List<Target> givenLast(List<Sealed> stuck, Optional<Long> aheadNs) {
+        List<Target> latest = new ArrayList<>();
+        for (Sealed change : stuck) {
+            Family family = store.families().of(change);
+            List<Sealed> rivals = family.rivals(change);
+            Moment given = given(change, aheadNs);
+            if ((!change.isWithdrawal() && (revisions.wouldDouble(change) || Family.isLastPossible(family.last())))
+                    || revisions.lastAfter(rivals, given).isPresent()) {
+                store.giveUp(change);
+            } else if (rivals.stream().map(store::receipt).allMatch(Optional::isPresent)) {
+                latest.add(new Target(change, given));
+            }
+        }
+        return latest;
+    }
+
+    private Moment given(Sealed change, Optional<Long> presentAheadNs) {
+        return store.given(change).orElseThrow().or(presentAheadNs);
+    }
+
+    private Optional<Long> aheadNs() {
+        return Optional.of(Futures.await(trader.client().clock().aheadNs()));
+    }
+}

@@ -1,0 +1,39 @@
+# A change that was still on its way overrode another copy's later one
+
+**Found by** a model helper, as a lead while it mended [the resending of old changes](bug-older-pending-change-beats-withdrawal.md). It was then shown on real processes.
+
+**How it showed.** In an outage the main machine re-priced a bid twice, and then hung. A standby withdrew the bid, with a receipt and exit code 0.
+The main machine went on, its commands delivered what they held, and the account paid 1,900.
+
+**Cause.** A revision was a count. The standby could not know of the two changes, so its withdrawal had revision 1 against their 2.
+A command that had been held up also sealed its change again over any rival, however much later that was.
+
+**Fix.** A change's revision is at least `Change.revisionAt` of the time at which it was given, and still above all that the folder knows. Validators and the tally are unchanged.
+Two bytes cannot hold a time, so the scale is logarithmic in the time left: a step is 0.1 s at the close, 0.7 s an hour before and 15 s a day before.
+A command that finds a change which was stamped after it was given reports that one, and seals no more.
+
+The time is the validators' (`ClusterClock`), if they answer within 250 ms or have before. The difference is stored with the change, so a clock that is
+set afterwards no longer misjudges which of two changes came first. The old estimate was the median of seven answers, which six liars could choose.
+The new one is the least difference that all seven bear out.
+
+An old copy's replacement is sent before it is compared, and now outranks the other copy's withdrawal at once. It could so have brought a bid back beside its
+successor. Therefore a new bid on a lot is followed by a withdrawal with the highest revision of each withdrawn bid there. Where that is missing, the old copy
+withdraws again as soon as it has compared.
+
+**What lost.**
+
+| option | why not |
+| --- | --- |
+| Keep one revision until a change has a receipt | a second change in doubt would need two rounds, and the first would stand after a crash |
+| Confirm each change with a second entry, some revisions higher | twice the entries, and a second entry that is held has the same fault |
+| Put withdrawals above all replacements | a held withdrawal would take out a later, confirmed replacement |
+| Compare before sealing | a round trip before every change, and nothing in an outage or the last moments |
+| A longer revision | an entry has no spare bytes, and released clients and auditors refuse a new layout |
+
+**What stays.** If one copy has more changes to a bid on their way than steps pass before the other copy's, its last still has the higher revision. The same holds
+for as long as its clock is ahead, if no validator told it the time, and for clients that only count: 2.0.0 and the TypeScript client.
+
+**Cost.** A bid can always be changed 16,382 times, and 65,534 only from 25 days before the close. A process asks seven validators for the time before its first change, and
+at most once a minute after that. Bidding again on a lot after a withdrawal takes one more entry and one more round trip, after the new bid's receipt.
+
+**Test.** `HeldChangeTest` and `WrongClockTest`. `HeldChangeTest.evenWithinOneStepOfTheClock` is expected to fail.
