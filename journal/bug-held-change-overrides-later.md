@@ -13,7 +13,8 @@ Two bytes cannot hold a time, so the scale is logarithmic in the time left: a st
 A command that finds a change which was stamped after it was given reports that one, and seals no more.
 
 The time is the validators' (`ClusterClock`), if they answer within 250 ms or have before. The difference is stored with the change, so a clock that is
-set afterwards no longer misjudges which of two changes came first. The old estimate was the median of seven answers, which six liars could choose.
+set afterwards no longer misjudges which of two changes came first. The old estimate was the median of seven answers, which six liars could choose. An independent model tester
+showed that too, with one fast validator of four.
 The new one is the least difference that all seven bear out.
 
 An old copy's replacement is sent before it is compared, and now outranks the other copy's withdrawal at once. It could so have brought a bid back beside its
@@ -36,4 +37,4 @@ for as long as its clock is ahead, if no validator told it the time, and for cli
 **Cost.** A bid can always be changed 16,382 times, and 65,534 only from 25 days before the close. A process asks seven validators for the time before its first change, and
 at most once a minute after that. Bidding again on a lot after a withdrawal takes one more entry and one more round trip, after the new bid's receipt.
 
-**Test.** `HeldChangeTest` and `WrongClockTest`. `HeldChangeTest.evenWithinOneStepOfTheClock` is expected to fail.
+**Test.** `HeldChangeTest`, `WrongClockTest` and `ReaderTest.liarsCannotMakeARightClockSeemWrong`. `HeldChangeTest.evenWithinOneStepOfTheClock` is expected to fail.

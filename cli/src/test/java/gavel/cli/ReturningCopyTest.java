@@ -57,6 +57,33 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void butAWithdrawalOrASingleReplacementDoesNot() throws IOException {
+        open("alone");
+        ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,500\n"));
+        for (String change : List.of("replace north 90", "withdraw north", "replace south 90")) {
+            weather.withoutReceipts(() -> run("bid " + change));
+        }
+        weather.withoutComparisons(this::resend);
+        assertThat(json("bid list").findValuesAsText("state"))
+                .containsExactly("withdrawn", "replaced", "withdrawn", "acknowledged");
+    }
+
+    @Test
+    void aPreviewThatCouldNotBeComparedLeavesNoRowOutAsUnchanged() throws IOException {
+        open("unchanged");
+        ok("bid place north 100");
+        Path standby = copy();
+        ok("bid replace north 190");
+        List<Repricing> same = List.of(new Repricing(BidName.of("north"), new Money(10_000), Optional.empty()));
+        List<OwnBid> replaced = withBids(
+                standby,
+                bids -> bids.replaceAsPlanned(
+                        weather.withoutComparisons(() -> bids.planReplacing(same, false)), false, Progress.NONE));
+        assertThat(replaced).extracting(OwnBid::describe).containsExactly("acknowledged");
+        assertThat(unknownTo(folder.resolve(name))).hasSize(1);
+    }
+
+    @Test
     void theBidIsThenListedAsWithdrawn() throws IOException {
         overriddenFromAStandby("listed");
         resend();

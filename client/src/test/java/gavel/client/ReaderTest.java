@@ -68,6 +68,17 @@ class ReaderTest extends OnScriptedCluster {
                 .isSorted();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void liarsCannotMakeARightClockSeemWrong(int hours) {
+        servers.script = asked -> {
+            long aheadNs = asked.turn() < LIARS ? Duration.ofHours(hours).toNanos() : 0;
+            asked.reply(new Status(servers.cluster.id(), 1, 0, Times.nowNs() + aheadNs, true, List.of(), 0, 0));
+        };
+        assertThat(Duration.ofNanos(network.client().clock().aheadNs().join()).abs())
+                .isLessThan(Duration.ofMinutes(30));
+    }
+
     /** Each claims to be validator 1. */
     private Status status(boolean ready) {
         return new Status(servers.cluster.id(), 1, 0, 0, ready, List.of(), 0, 0);

@@ -18,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,7 +54,7 @@ public final class Bids {
      * @param from the amount that stands, unless only another copy of the folder has it
      * @param to empty for a withdrawal
      * @param newDeposit present if it differs from the one that stands
-     * @param repeat the change was made before, or changes nothing, and will not be sealed again
+     * @param repeat a quorum has shown that the change was made before, or changes nothing
      */
     public record PlannedChange(
             Digest slot,
@@ -202,15 +201,17 @@ public final class Bids {
 
     /** Makes every check that {@link #replace} would. It seals nothing. */
     public List<PlannedChange> planReplacing(List<Repricing> repricings, boolean force) {
-        List<Target> bids = findToPlan(repricings.stream().map(Repricing::bid).toList(), Family::isWithdrawn);
+        boolean compared = compareToPlan();
+        List<Target> bids = changes.find(repricings.stream().map(Repricing::bid).toList(), Family::isWithdrawn);
         List<Step> steps = changes.previewReplacing(bids, repricings, force);
-        return store.locked(() -> planned(bids, steps));
+        return store.locked(() -> planned(bids, steps, compared));
     }
 
     /** The same for {@link #withdraw}. */
     public List<PlannedChange> planWithdrawing(List<BidName> names) {
-        List<Target> bids = findToPlan(names, _ -> false);
-        return store.locked(() -> planned(bids, changes.revisions().withdrawals(bids)));
+        boolean compared = compareToPlan();
+        List<Target> bids = changes.find(names, _ -> false);
+        return store.locked(() -> planned(bids, changes.revisions().withdrawals(bids), compared));
     }
 
     /** Withdraws many bids. If any name has a mistake, nothing is sent. */
@@ -362,10 +363,9 @@ public final class Bids {
     }
 
     /** A preview shows what stands as far as it can be known at once. The change itself is compared again. */
-    private List<Target> findToPlan(List<BidName> names, Predicate<Family> isGone) {
+    private boolean compareToPlan() {
         AuctionStage.requireOpen(stage.lastHeard());
-        var _ = comparisons.briefly(comparisons.next());
-        return changes.find(names, isGone);
+        return comparisons.briefly(comparisons.next()).isWhole();
     }
 
     /** Goes by each withdrawal itself, since the folder's own bid may have been overridden whatever came of that. */
@@ -395,7 +395,7 @@ public final class Bids {
         });
     }
 
-    private List<PlannedChange> planned(List<Target> bids, List<Step> steps) {
+    private List<PlannedChange> planned(List<Target> bids, List<Step> steps, boolean compared) {
         Iterator<Step> next = steps.iterator();
         return bids.stream()
                 .map(Target::bid)
@@ -410,7 +410,7 @@ public final class Bids {
                             Optional.of(old.wish().amount()).filter(_ -> store.isOwnBid(old)),
                             step.amount(),
                             step.amount().map(_ -> step.deposit()).filter(deposit -> !deposit.equals(old.deposit())),
-                            step instanceof Sealing.Repeat);
+                            compared && step instanceof Sealing.Repeat);
                 })
                 .toList();
     }

@@ -37,7 +37,7 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
 
     /**
      * The load without the stored changes that might undo a later one from another copy. They wait for the load's
-     * comparison, and one that has been overridden since is given up.
+     * comparison, and one that has been overridden since is given up. If no quorum answers, those go that can do no harm.
      *
      * @param asked those that the trader has just asked for, which go whatever was done before
      */
@@ -48,19 +48,34 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
         if (old.isEmpty()) {
             return load;
         }
-        Set<Sealed> kept = Futures.join(load.compared()).isWhole() ? giveUpOutdated(old) : old;
+        boolean whole = Futures.join(load.compared()).isWhole();
+        Set<Sealed> kept = giveUpOutdated(old);
+        if (!whole) {
+            kept.addAll(store.locked(
+                    () -> old.stream().filter(this::needsComparison).toList()));
+        }
         List<Sealed> due =
                 load.due().stream().filter(entry -> !kept.contains(entry)).toList();
         return new Courier.Load(due, load.held(), load.changes(), load.compared());
     }
 
-    /** Returns those that must not be sent, which are all if the cluster cannot say when the other copy's were made. */
-    private Set<Sealed> giveUpOutdated(Set<Sealed> old) {
+    /** A withdrawal never costs money, and a revision that is no higher than its time yields to any later one. */
+    private boolean needsComparison(Sealed change) {
+        return !change.isWithdrawal()
+                && change.revision() > revisions.revisionAt(store.given(change).orElseThrow());
+    }
+
+    /** Returns those that must not be sent, as when the cluster cannot say when the other copy's were made. */
+    private Set<Sealed> giveUpOutdated(Set<Sealed> all) {
+        List<Sealed> old = store.locked(() -> all.stream()
+                .filter(change ->
+                        !store.families().of(change).foundSince(change).isEmpty())
+                .toList());
         List<Sealed> others = store.locked(() -> old.stream()
                 .flatMap(change -> store.families().of(change).foundSince(change).stream())
                 .toList());
         if (others.isEmpty()) {
-            return Set.of();
+            return new HashSet<>();
         }
         Optional<Long> aheadNs;
         try {
@@ -68,7 +83,7 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
                     store.locked(() -> others.stream().filter(store::isDoubtful).toList()), Progress.NONE);
             aheadNs = aheadNs();
         } catch (ClusterException _) {
-            return old;
+            return new HashSet<>(old);
         }
         return store.locked(() -> {
             Set<Sealed> kept = new HashSet<>();
