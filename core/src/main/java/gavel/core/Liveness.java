@@ -21,11 +21,12 @@ public final class Liveness {
     private final int self;
     private final Host host;
     private final long[] heardNs;
-    private final long[] clockAheadNs;
+    private final PeerClock[] clocks;
     private final long[] backlogNs;
     private final boolean[] active;
     private final boolean[] resting;
     private final int[] lotsThatFit;
+    private long beats;
     private int beatsToLeaveOut;
     private int firstAsked;
 
@@ -34,13 +35,14 @@ public final class Liveness {
         this.self = self;
         this.host = host;
         this.heardNs = new long[cluster.size() + 1];
-        this.clockAheadNs = new long[cluster.size() + 1];
+        this.clocks = new PeerClock[cluster.size() + 1];
         this.backlogNs = new long[cluster.size() + 1];
         this.active = new boolean[cluster.size() + 1];
         this.resting = new boolean[cluster.size() + 1];
         this.lotsThatFit = new int[cluster.size() + 1];
         this.firstAsked = self;
         Arrays.fill(lotsThatFit, Integer.MAX_VALUE);
+        Arrays.setAll(clocks, _ -> new PeerClock(host));
         Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
     }
 
@@ -49,7 +51,7 @@ public final class Liveness {
     }
 
     void heartbeat(int validator, Message.Heartbeat beat) {
-        clockAheadNs[validator] = beat.wallNs() - host.wallNs();
+        clocks[validator].read(beat.wallNs(), beats);
         active[validator] = beat.active();
         resting[validator] = beat.resting();
         lotsThatFit[validator] = beat.lotsThatFit();
@@ -58,6 +60,7 @@ public final class Liveness {
 
     /** Sends this beat's heartbeat, unless it is left out. A peer that is recovering is owed every one. */
     void beat(boolean isActive, long ownBacklogNs, boolean mayRest, int ownLotsThatFit, Consumer<Message> broadcast) {
+        beats++;
         boolean rests = mayRest && living().stream().allMatch(other -> other == self || active[other]);
         if (rests && beatsToLeaveOut > 0) {
             beatsToLeaveOut--;
@@ -81,9 +84,9 @@ public final class Liveness {
         return alive(validator) && active[validator];
     }
 
-    /** How far its clock was ahead of this one at its last heartbeat, less the time that took to arrive. */
+    /** How far its clock was ahead of this one at its last heartbeat, less the time that the quickest of late took to arrive. */
     public long clockAheadNs(int validator) {
-        return clockAheadNs[validator];
+        return clocks[validator].aheadNs();
     }
 
     /** The median of that among the living, this one included. */

@@ -3,10 +3,10 @@ package gavel.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.message.Message;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LivenessTest {
     private final ManualHost host = new ManualHost();
@@ -28,9 +28,6 @@ class LivenessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a heartbeat that waited through a pause reads as a clock that is behind",
-            withExceptions = AssertionError.class)
     void aPauseOfThisProcessDoesNotMakeItsClockSeemFast() {
         List.of(2, 3, 4).forEach(peer -> hear(peer, true, false));
         Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0);
@@ -40,6 +37,28 @@ class LivenessTest {
             liveness.heartbeat(peer, waiting);
         }
         assertThat(liveness.medianClockAheadNs()).isZero();
+    }
+
+    @Test
+    void norDoHeartbeatsThatWaitedInALink() {
+        hear(2, true, false);
+        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0);
+        host.runMs(5_000);
+        beats(20, false);
+        liveness.heartbeat(2, waiting);
+        assertThat(liveness.clockAheadNs(2)).isZero();
+    }
+
+    @Test
+    void aPeersClockThatIsSetBackShowsWithinThreeSeconds() {
+        long minuteNs = Duration.ofMinutes(1).toNanos();
+        hear(2, true, false);
+        for (int beat = 0; beat < 12; beat++) {
+            host.runMs(Liveness.HEARTBEAT.toMillis());
+            beats(1, false);
+            liveness.heartbeat(2, new Message.Heartbeat(host.wallNs() - minuteNs, true, 0, false, 0));
+        }
+        assertThat(liveness.clockAheadNs(2)).isEqualTo(-minuteNs);
     }
 
     @Test
