@@ -129,6 +129,11 @@ final class Lane {
         return true;
     }
 
+    /** Whether a record or another claim already promises as much. */
+    boolean covers(Claim claim) {
+        return recorded.reaches(claim) || claims.reaches(claim);
+    }
+
     /** Keeps a claim that this lane {@link #backs}, and says whether it was needed. */
     boolean claim(Claim claim) {
         return !recorded.reaches(claim) && claims.add(claim);

@@ -91,8 +91,8 @@ public final class Lanes {
         this.allowances = new Allowances(self.host(), self.cluster().size());
         this.ticker = new Ticker(self, new Steps());
         this.inbox = new TickInbox(self, listing, replica, allowances);
-        this.voter = new Voter(self, replica, listing.closeNs(), this::wakeAfter);
-        this.receipts = new Receipts(self, replica, listing.closeNs());
+        this.voter = new Voter(self, replica, listing.closeNs(), this::isStalled, this::wakeAfter);
+        this.receipts = new Receipts(self, replica, listing.closeNs(), this::beforeAskingAcks);
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         this.book = new Book(self.host().random().nextLong());
@@ -347,6 +347,16 @@ public final class Lanes {
             checker.advance();
         }
         wake();
+    }
+
+    private boolean isStalled(Held batch) {
+        return stalled.has(batch);
+    }
+
+    private void beforeAskingAcks(Held batch) {
+        if (!ended && stalled.has(batch)) {
+            repair.poolTip(batch.lane());
+        }
     }
 
     private void wakeAfter(Duration delay) {

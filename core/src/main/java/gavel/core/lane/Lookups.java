@@ -95,7 +95,11 @@ final class Lookups {
 
     /** Answers for an entry that can go in no batch any more: with the receipt of a copy in the cut, or as late. */
     void askOfTheCut(Digest slot, Request.Seat seat) {
-        ask(slot, seat, FOR_THE_CUT, absent -> absent.refuse(Reason.CLOSED));
+        // Until the seal, which is at most a moment away, a request has less time.
+        long leftNs = receipts.hasEnded()
+                ? receipts.leftNs(seat.request(), self.host().monotonicNs())
+                : FOR_THE_CUT.toNanos();
+        ask(slot, seat, Duration.ofNanos(Math.max(1, leftNs)), absent -> absent.refuse(Reason.CLOSED));
     }
 
     private void ask(Digest slot, Request.Seat seat, Duration wait, Consumer<Request.Seat> ifAbsent) {

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,12 +78,13 @@ final class Receipts {
             this.sinceNs = nowNs;
         }
 
-        List<Waiter> dismiss(Miss miss) {
-            List<Waiter> leaving =
-                    waiters.stream().filter(waiter -> waiter.leavesAt(miss)).toList();
-            waiters.removeIf(waiter -> waiter.leavesAt(miss));
-            awaited.clear();
-            waiters.forEach(waiter -> awaited.set(waiter.index()));
+        List<Waiter> dismiss(Predicate<Waiter> leaves) {
+            List<Waiter> leaving = waiters.stream().filter(leaves).toList();
+            if (!leaving.isEmpty()) {
+                waiters.removeIf(leaves);
+                awaited.clear();
+                waiters.forEach(waiter -> awaited.set(waiter.index()));
+            }
             return leaving;
         }
     }
@@ -108,8 +110,8 @@ final class Receipts {
     /** For a whole batch, beyond which each entry still has one place. */
     private static final int WAITERS_PER_ENTRY = 8;
 
-    /** An honest validator acks the aim, a record or two, the last instant, and the final stamp. */
-    private static final int STAMPS_PER_VALIDATOR = 5;
+    /** An honest validator acks the aim, a record or two, a stalled lane's tip twice, the last instant, and the final stamp. */
+    private static final int STAMPS_PER_VALIDATOR = 7;
 
     private static final int ACKS_PER_VALIDATOR = 4 * STAMPS_PER_VALIDATOR;
     private static final int ISSUED_REMEMBERED = 1024;
@@ -117,6 +119,7 @@ final class Receipts {
     private final Self self;
     private final Replica replica;
     private final long closeNs;
+    private final Consumer<Held> beforeAsking;
     private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
     private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
     private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
@@ -133,10 +136,11 @@ final class Receipts {
     private long lookedNs;
     private long resumedNs;
 
-    Receipts(Self self, Replica replica, long closeNs) {
+    Receipts(Self self, Replica replica, long closeNs, Consumer<Held> beforeAsking) {
         this.self = self;
         this.replica = replica;
         this.closeNs = closeNs;
+        this.beforeAsking = beforeAsking;
         this.counter = new AckCounter(self.host());
         this.ownReceiptNs = self.host().monotonicNs();
         this.resumedNs = ownReceiptNs - PAUSE_NS;
@@ -252,6 +256,16 @@ final class Receipts {
     void end(boolean cancelled) {
         long nowNs = self.host().monotonicNs();
         endedNs = OptionalLong.of(cancelled ? nowNs - CUT_GRACE_NS : endedNs.orElse(nowNs));
+    }
+
+    boolean hasEnded() {
+        return endedNs.isPresent();
+    }
+
+    /** How much longer a request with entries may be held. They may go from one wait to another, and all of those count. */
+    long leftNs(Request request, long nowNs) {
+        long heldNs = request.entriesHeldNs(nowNs);
+        return endedNs.isEmpty() ? HOPELESS_NS - heldNs : CUT_GRACE_NS - Math.min(heldNs, nowNs - endedNs.getAsLong());
     }
 
     /** The cut is in the log, so acks can be had again. */
@@ -375,7 +389,9 @@ final class Receipts {
             // An owner that has stopped will neither send its batch to those that lack it, nor record its stamp.
             boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), FIRST_GUESS_NS);
             Optional<Miss> miss = miss(wait, nowNs, orphaned ? 0 : patienceNs, cutOff);
-            List<Waiter> leaving = miss.map(wait::dismiss).orElse(List.of());
+            List<Waiter> leaving = miss.map(why -> wait.dismiss(waiter -> waiter.leavesAt(why)))
+                    .orElse(List.of());
+            List<Waiter> spent = wait.dismiss(waiter -> leftNs(waiter.seat().request(), nowNs) <= 0);
             boolean lasts = miss.isEmpty() || !wait.waiters.isEmpty() || (wait.own != null && endedNs.isEmpty());
             if (!lasts) {
                 close(wait);
@@ -385,9 +401,13 @@ final class Receipts {
                 wait.askAtNs = nowNs + (usualNs() << Math.min(wait.asks++, 3));
                 wait.acksTaken.clear();
                 unacked.add(placeOf(wait.batch));
+                if (wait.own == null) {
+                    beforeAsking.accept(wait.batch);
+                }
             }
             wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
             leaving.forEach(waiter -> waiter.onMiss().accept(miss.orElseThrow()));
+            spent.forEach(waiter -> waiter.onMiss().accept(Miss.STALLED));
         }
         if (!unacked.isEmpty()) {
             self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));

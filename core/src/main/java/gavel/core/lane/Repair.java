@@ -41,11 +41,14 @@ final class Repair {
     private final Fetcher<BatchId> fetcher;
     private final CertificateServer server;
     private final Set<LaneId> storing = new HashSet<>();
+    private final Set<LaneId> pooledThisRound = new HashSet<>();
 
     /** As of the last round. What is missing only for a moment is on its way, and is not asked for. */
     private Set<Object> seenBefore = Set.of();
 
-    private Set<LaneMessage.Height> unbackedBefore = Set.of();
+    /** For how many ticks in a row each has kept this process from voting. */
+    private Map<LaneMessage.Height, Integer> unbackedTicks = Map.of();
+
     private Map<LaneId, Integer> heightsNow = Map.of();
 
     /** As of at least one round ago. */
@@ -82,6 +85,7 @@ final class Repair {
             }
         }
         seenBefore = seen;
+        pooledThisRound.clear();
         heightsBefore = heightsNow;
         heightsNow = replica.lanes().stream().collect(Collectors.toMap(Lane::id, Lane::height));
         fetcher.dropIf(batch -> !replica.lane(batch.lane()).misses(batch));
@@ -106,14 +110,31 @@ final class Repair {
         fetcher.dropIf(_ -> true);
     }
 
-    /** Asks the owners for the certificates that have kept this process from voting for two ticks in a row. */
+    /**
+     * Asks the owners for the certificates that have kept this process from voting for two ticks in a row. One that has
+     * died since may have lost them, so it is asked ever more seldom.
+     */
     void askOwners(List<LaneMessage.Height> unbacked) {
+        Map<LaneMessage.Height, Integer> ticksNow = new HashMap<>();
         for (LaneMessage.Height batch : unbacked) {
-            if (unbackedBefore.contains(batch)) {
+            int ticks = unbackedTicks.getOrDefault(batch, 0) + 1;
+            ticksNow.put(batch, ticks);
+            if (ticks > 1 && (isLive(batch.lane()) || Integer.bitCount(ticks) == 1)) {
                 askCertificates(batch.lane().owner(), List.of(batch));
             }
         }
-        unbackedBefore = Set.copyOf(unbacked);
+        unbackedTicks = ticksNow;
+    }
+
+    /** Gives the peers this process's certificate of a lane's tip and asks for theirs, so that all come to hold the earliest. */
+    void poolTip(LaneId id) {
+        if (pooledThisRound.add(id)) {
+            Lane lane = replica.lane(id);
+            for (Peer peer : Fetcher.others(self)) {
+                server.send(peer.validator(), lane.tip().stream().toList(), false);
+                askCertificates(peer.validator(), List.of(new LaneMessage.Height(id, lane.height())));
+            }
+        }
     }
 
     void askCertificates(int peer, List<LaneMessage.Height> batches) {
@@ -184,11 +205,15 @@ final class Repair {
                     .filter(claim -> claim.number() <= lane.recorded().height())
                     .flatMap(claim -> lane.certificates().of(claim.number()).stream())
                     .toList();
-            if (self.liveness().alive(lane.id().owner())
-                    && lane.id().boot() >= self.boots().of(lane.id().owner())) {
+            if (isLive(lane.id())) {
                 server.send(lane.id().owner(), behindClaims, true);
             }
         }
+    }
+
+    private boolean isLive(LaneId lane) {
+        return self.liveness().alive(lane.owner())
+                && lane.boot() >= self.boots().of(lane.owner());
     }
 
     /** The leading batches that match their headers, from the one asked for down. */

@@ -41,6 +41,7 @@ public final class Request {
     private Runnable notice = () -> {};
     private int notices;
     private long arrivedNs;
+    private boolean hasEntries;
 
     Request(int count, long connection, Consumer<Answers> reply) {
         this.connection = connection;
@@ -56,6 +57,7 @@ public final class Request {
 
     Request noticing(long nowNs, Sender sender) {
         arrivedNs = nowNs;
+        hasEntries = true;
         notice = sender.notice();
         return this;
     }
@@ -67,6 +69,11 @@ public final class Request {
             notices++;
             notice.run();
         }
+    }
+
+    /** 0 for a question about slots, which says itself how long it will wait. */
+    long entriesHeldNs(long nowNs) {
+        return hasEntries ? nowNs - arrivedNs : 0;
     }
 
     long connection() {

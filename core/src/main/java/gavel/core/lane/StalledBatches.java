@@ -50,6 +50,12 @@ final class StalledBatches {
         }
     }
 
+    /** Whether the lane has stopped on this batch, or on a later one, and has yet to record it. */
+    boolean has(Held batch) {
+        return batch.number() > replica.lane(batch.lane()).firmHeight()
+                && batch.number() <= heightsChecked.getOrDefault(batch.lane(), 0);
+    }
+
     /** Only before the close: a certificate that a peer came by after its report may not reach the cut. */
     void onHave(int sender, LaneMessage.Have have) {
         for (LaneMessage.Height height : have.heights()) {

@@ -11,6 +11,7 @@ import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Stamp;
+import gavel.protocol.lane.Stamped;
 import gavel.protocol.lane.Stamps;
 import gavel.protocol.lane.Votes;
 import gavel.protocol.quorum.Vote;
@@ -26,11 +27,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -41,7 +41,8 @@ import java.util.stream.Gatherers;
  *       only once every record in the header is backed by a certificate.
  *   <li>An <i>ack</i> says that this process's report will hold the batch, at a stamp that its later votes come after.
  *       The stamp is the first of the header's aims that a certificate meets, once the clock has passed it. Voters whose
- *       certificates meet different aims agree a tick later, by the owner's record.
+ *       certificates meet different aims agree a tick later, by the owner's record. If the lane stops without one, they
+ *       agree on the earliest certificate of its tip, which whoever asks for the acks hands round.
  * </ul>
  *
  * <p>After the seal there are no votes. The last batches in its report are acked with it, at the last instant before the
@@ -72,6 +73,10 @@ final class Voter {
         }
     }
 
+    private interface Answer {
+        void ack(int asker, Lane lane, Held batch);
+    }
+
     /** By then the record will have come. */
     private static final long LONGEST_WAIT_FOR_AIM_NS = Duration.ofMillis(30).toNanos();
 
@@ -83,6 +88,7 @@ final class Voter {
     private final Self self;
     private final Replica replica;
     private final long closeNs;
+    private final Predicate<Held> isStalled;
     private final Consumer<Duration> wakeAfter;
     private final Map<LaneId, Progress> progress = new HashMap<>();
     private final Map<Integer, Deque<LaneMessage.Height>> asked = new TreeMap<>();
@@ -98,10 +104,11 @@ final class Voter {
     private final Map<Claim, Digest> acks = new LinkedHashMap<>();
 
     /** @param wakeAfter asks for another tick, when only time stands between this process and an ack */
-    Voter(Self self, Replica replica, long closeNs, Consumer<Duration> wakeAfter) {
+    Voter(Self self, Replica replica, long closeNs, Predicate<Held> isStalled, Consumer<Duration> wakeAfter) {
         this.self = self;
         this.replica = replica;
         this.closeNs = closeNs;
+        this.isStalled = isStalled;
         this.wakeAfter = wakeAfter;
         replica.lanes().forEach(lane -> progress.put(lane.id(), new Progress(lane.height())));
     }
@@ -136,9 +143,12 @@ final class Voter {
             vote(lane, floorNs);
             ackNew(lane, wallNs, floorNs);
         }
-        serveAsked((lane, batch) -> {
+        serveAsked((asker, lane, batch) -> {
             ackAim(lane, batch, aim(lane, batch), wallNs, floorNs);
             ackRecord(lane, batch, floorNs);
+            if (asker != lane.id().owner() && isStalled.test(batch)) {
+                ackAt(lane, batch, lane.tip(), floorNs);
+            }
         });
         // Past every stamp that was acked here, so that a skewed clock cannot put a later bid first.
         long afterNs = Math.max(floorNs, replica.ackedNs());
@@ -168,7 +178,7 @@ final class Voter {
                 }
             }
         }
-        serveAsked(this::ackFinal);
+        serveAsked((_, lane, batch) -> ackFinal(lane, batch));
         timeNs = closeNs - 1;
         return sign();
     }
@@ -288,8 +298,11 @@ final class Voter {
     }
 
     private void ackRecord(Lane lane, Held batch, long floorNs) {
-        record(lane, batch)
-                .map(Stamp::stampNs)
+        ackAt(lane, batch, record(lane, batch), floorNs);
+    }
+
+    private void ackAt(Lane lane, Held batch, Optional<? extends Stamped> stamp, long floorNs) {
+        stamp.map(Stamped::stampNs)
                 .filter(stampNs -> stampNs <= floorNs)
                 .ifPresent(stampNs -> ack(lane, batch, stampNs));
     }
@@ -308,8 +321,7 @@ final class Voter {
     private boolean claim(Lane lane, Held batch, Claim claim) {
         if (batch.header().count() == 0
                 || !lane.backs(claim)
-                || (!lane.recorded().reaches(claim)
-                        && replica.claimsOn(lane.id().owner()) >= Limits.CLAIMS_PER_OWNER)) {
+                || (!lane.covers(claim) && replica.claimsOn(lane.id().owner()) >= Limits.CLAIMS_PER_OWNER)) {
             return false;
         }
         replica.claim(claim);
@@ -332,17 +344,18 @@ final class Voter {
         }
     }
 
-    private void serveAsked(BiConsumer<Lane, Held> ack) {
-        for (Queue<LaneMessage.Height> queue : asked.values()) {
+    private void serveAsked(Answer answer) {
+        asked.forEach((asker, queue) -> {
             for (int served = 0; served < ASKS_SERVED_PER_PEER && !queue.isEmpty(); served++) {
                 LaneMessage.Height wanted = queue.remove();
                 replica.find(wanted.lane())
-                        .ifPresent(lane -> lane.certified(wanted.number()).ifPresent(batch -> ack.accept(lane, batch)));
+                        .ifPresent(lane ->
+                                lane.certified(wanted.number()).ifPresent(batch -> answer.ack(asker, lane, batch)));
             }
             if (!queue.isEmpty()) {
                 wakeAfter.accept(Duration.ZERO);
             }
-        }
+        });
     }
 
     /** Call it in the same event as the decision, or it could claim to know of a boot that the decision did not. */

@@ -133,6 +133,28 @@ class LastReceiptsTest {
     }
 
     @Test
+    void theWaitsForTheCutAndForItsAcksShareOneLimit() {
+        bench.runUntil(CLOSE_MS + 100);
+        Reply reply = bench.submit(bid);
+        bench.run(6_000);
+        bench.logCut(tip(one, 8));
+        bench.serve(3, one);
+        assertThat(reply.words()).isEmpty();
+        bench.runUntil(CLOSE_MS + 8_200);
+        assertThat(reply.words()).containsExactly("pending");
+    }
+
+    @Test
+    void soDoTheWaitsForItsOwnBatchAndForACopyInTheCut() {
+        Reply reply = bidAtTheLastMoment();
+        bench.run(6_000);
+        bench.logCut(tip(one, 8));
+        assertThat(reply.words()).isEmpty();
+        bench.runUntil(CLOSE_MS + 8_200);
+        assertThat(reply.words()).containsExactly("pending");
+    }
+
+    @Test
     void aBurstThatTheCloseCatchesUncheckedDoesNotWaitForTheOpening() {
         bench.runUntil(CLOSE_MS - 4);
         bench.deliver(2, first(bid(1)));

@@ -15,6 +15,7 @@ import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.Instruction;
@@ -92,13 +93,12 @@ final class SmallShard {
     }
 
     void bidAt(int validator) {
+        validator(validator).submit(auction, bids(), new Sender(1, true), _ -> {});
+    }
+
+    Entries bids() {
         var draft = new Sealer.Draft(new Sealer.Bidder(anna, 0), 0, new Money(1), new Money(1), Optional.empty());
-        validator(validator)
-                .submit(
-                        auction,
-                        sealer.bids(Collections.nCopies(BIDS_PER_BATCH, draft), random),
-                        new Sender(1, true),
-                        _ -> {});
+        return sealer.bids(Collections.nCopies(BIDS_PER_BATCH, draft), random);
     }
 
     Validator validator(int number) {
