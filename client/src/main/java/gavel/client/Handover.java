@@ -50,7 +50,7 @@ public final class Handover {
                                     old.cluster().id())));
         }
         return Futures.then(
-                Futures.then(heirIsRunning(), _ -> finalState()),
+                Futures.then(heirIsRunning(), _ -> finalState(old)),
                 last -> last.map(this::bequeath).orElseGet(() -> end(exchange)));
     }
 
@@ -103,7 +103,7 @@ public final class Handover {
     }
 
     /** Asks every validator once. The final state proves itself, so one is enough, and the rest may have retired. */
-    private CompletableFuture<Optional<CertifiedCheckpoint>> finalState() {
+    public static CompletableFuture<Optional<CertifiedCheckpoint>> finalState(Client old) {
         CompletableFuture<Optional<CertifiedCheckpoint>> found = new CompletableFuture<>();
         var asked = IntStream.rangeClosed(1, old.cluster().size())
                 .mapToObj(validator -> old.reader()
@@ -119,7 +119,7 @@ public final class Handover {
     /** A quorum certifies it a moment after the last block. */
     private CompletableFuture<CertifiedCheckpoint> awaitFinalState() {
         return Futures.then(
-                Futures.then(pause(), _ -> finalState()),
+                Futures.then(pause(), _ -> finalState(old)),
                 last -> last.map(CompletableFuture::completedFuture).orElseGet(this::awaitFinalState));
     }
 

@@ -9,11 +9,13 @@ import gavel.client.audit.AuditChain;
 import gavel.client.audit.Basis;
 import gavel.client.audit.Books;
 import gavel.client.audit.Export;
+import gavel.client.audit.Finding;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Parameters;
             "  gavel audit export monday --key exchange.key --out monday-export",
             "  gavel audit monday-export --chain audits.json --cluster cluster.json"
         },
-        subcommands = {ExportCommand.class, ReceiptCommand.class, PassCommand.class})
+        subcommands = {ExportCommand.class, HandoverCommand.class, ReceiptCommand.class, PassCommand.class})
 public final class AuditCommand extends Action {
     private static final int FINDINGS_SHOWN = 100;
 
@@ -48,11 +50,8 @@ public final class AuditCommand extends Action {
                     "Your record of the audits that passed. This one is checked against it, and added if it passes.")
     private @Nullable Path chainFile;
 
-    @Option(
-            names = "--trust",
-            paramLabel = "CHECKPOINT",
-            description = "Start a chain at this checkpoint, taking its balances and keys on the validators' word.")
-    private List<String> trusted = List.of();
+    @Mixin
+    private Trust trust = new Trust();
 
     @Mixin
     private ClusterOption cluster;
@@ -64,7 +63,7 @@ public final class AuditCommand extends Action {
         }
         Cluster audited = cluster.read();
         AuditChain chain = chainFile == null ? AuditChain.empty(audited) : AuditChain.read(audited, chainFile);
-        Set<Digest> checkpoints = trusted.stream().map(AuditCommand::checkpoint).collect(Collectors.toSet());
+        Set<Digest> checkpoints = trust.checkpoints();
         Audit audit;
         try (Bars bars = new Bars(this::progress)) {
             audit = Audit.of(audited, new Export(folder), chain, checkpoints, bars);
@@ -74,32 +73,38 @@ public final class AuditCommand extends Action {
             AuditChain.read(audited, chainFile).with(audit.link().get()).write(chainFile);
         }
         print(audit, out -> show(audit, out));
-        return switch (audit.verdict()) {
+        return exit(audit.verdict());
+    }
+
+    static Exit exit(Audit.Verdict verdict) {
+        return switch (verdict) {
             case PASSED, PASSED_ON_TRUST -> Exit.OK;
             case UNCHAINED -> Exit.UNAVAILABLE;
             case FAILED -> Exit.FAILED;
         };
     }
 
-    private static Digest checkpoint(String hex) {
-        if (!hex.matches("\\p{XDigit}{64}")) {
-            throw new Failure(Exit.BAD_INPUT, "--trust takes the 64 hex digits by which a report names a checkpoint");
-        }
-        return Digest.fromHex(hex);
-    }
-
     private static void show(Audit audit, PrintWriter out) {
         out.printf("Auction   %s (%s)%n", audit.name(), audit.auction());
         audit.totals().ifPresent(totals -> show(totals, out));
-        audit.gaps().forEach(gap -> out.printf("Unproved  %s%n", gap));
-        audit.link().ifPresent(link -> link.trusted().forEach(start -> out.printf("Trusted   checkpoint %s%n", start)));
-        audit.findings().stream().limit(FINDINGS_SHOWN).forEach(out::println);
-        int count = audit.findings().size();
+        show(audit.verdict(), audit.findings(), audit.gaps(), audit.link(), out);
+    }
+
+    static void show(
+            Audit.Verdict verdict,
+            List<Finding> findings,
+            List<String> gaps,
+            Optional<AuditChain.Link> passed,
+            PrintWriter out) {
+        gaps.forEach(gap -> out.printf("Unproved  %s%n", gap));
+        passed.ifPresent(link -> link.trusted().forEach(start -> out.printf("Trusted   checkpoint %s%n", start)));
+        findings.stream().limit(FINDINGS_SHOWN).forEach(out::println);
+        int count = findings.size();
         if (count > FINDINGS_SHOWN) {
             out.printf("... and %d more, which --json lists.%n", count - FINDINGS_SHOWN);
         }
         out.println(
-                switch (audit.verdict()) {
+                switch (verdict) {
                     case PASSED -> "PASSED";
                     case PASSED_ON_TRUST ->
                         "PASSED ON TRUST: it holds if the trusted checkpoint's balances and keys are true";

@@ -6,6 +6,7 @@ import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Times;
+import gavel.client.audit.AuditChain;
 import gavel.core.message.LogMessage;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -16,10 +17,12 @@ import gavel.protocol.file.KeyFile;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
+import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,24 +143,55 @@ class HandoverTest {
         } else {
             admin.ok(handOver(OLD, NEXT));
         }
-        String audit = holdAndExport("first");
+        String audit = holdAndExport(NEXT, "first");
         admin.refused(audit, 3, "with which the previous cluster handed over");
         String inherited = admin.gavel(audit).text().replaceFirst("(?s).*keys of checkpoint (\\w+).*", "$1");
         assertThat(admin.ok(audit + " --trust " + inherited)).contains("PASSED ON TRUST");
 
         admin.ok(handOver(OLD, NEXT));
-        assertThat(admin.ok(holdAndExport("second")))
+        assertThat(admin.ok(holdAndExport(NEXT, "second")))
                 .as("after a repeat of the handover")
                 .contains("PASSED ON TRUST");
     }
 
+    @Test
+    void anAuditOfTheHandoverProvesWhatTheNextClusterInherits() throws Exception {
+        String last = holdAndExport(OLD, "last");
+        admin.ok(exchange(OLD, "credit @money.csv --reference late"));
+        String handover =
+                "audit handover --key @exchange.key --chain @audits-%d.json --next-chain @audits-%d.json --cluster %s"
+                        .formatted(OLD, NEXT, file(OLD));
+        admin.refused(handover, 3, "has handed over");
+        admin.ok(handOver(OLD, NEXT));
+        String first = holdAndExport(NEXT, "first");
+
+        admin.refused(handover, 3, "the result of last");
+        admin.refused(first, 3, "'gavel audit handover' would prove");
+        admin.ok(last);
+        assertThat(admin.ok(handover)).endsWith("PASSED\n");
+        assertThat(admin.ok(first)).endsWith("PASSED\n");
+
+        Path file = folder.resolve("audits-" + NEXT + ".json");
+        AuditChain chain = AuditChain.read(next, file);
+        AuditChain.Link proved = chain.links().getFirst();
+        chain.with(new AuditChain.Link(
+                        proved.name(), proved.height(), proved.block(), Optional.of(Digest.ZERO), List.of()))
+                .write(file);
+        admin.refused(first, 1, "the inherited state is signed by a quorum, and is not what the audit of the handover");
+    }
+
     /** Returns the command that audits it. */
-    private String holdAndExport(String name) throws IOException {
+    private String holdAndExport(int cluster, String name) throws IOException {
         write("lots.csv", "lot,reserve\nnorth,1\n");
-        admin.ok(exchange(NEXT, "list @lots.csv --close +3s --name " + name));
-        admin.ok("auction results --wait --auction %s --cluster %s".formatted(name, file(NEXT)));
-        admin.ok("audit export %s --out @%s --key @exchange.key --cluster %s".formatted(name, name, file(NEXT)));
-        return "audit @%s --chain @audits.json --cluster %s".formatted(name, file(NEXT));
+        admin.ok(exchange(cluster, "list @lots.csv --close +3s --name " + name));
+        admin.ok("auction results --wait --auction %s --cluster %s".formatted(name, file(cluster)));
+        String export = "audit export %s --out @%s --key @exchange.key --cluster %s".formatted(name, name, file(cluster));
+        Administrator.Ran exported = admin.gavel(export);
+        while (exported.text().contains("is not settled yet")) {
+            exported = admin.gavel(export);
+        }
+        assertThat(exported.exit()).as(exported.text()).isZero();
+        return "audit @%s --chain @audits-%d.json --cluster %s".formatted(name, cluster, file(cluster));
     }
 
     private void handOverInTheFirstForm() {

@@ -14,7 +14,7 @@ import java.util.Set;
  * auctions that moved money in its stretch of the log, and accounts inherited from an earlier cluster.
  */
 final class Ancestry {
-    private final Settled day;
+    private final Stretch log;
     private final AuditChain chain;
     private final Set<Digest> mayTrust;
     private final Findings findings;
@@ -26,17 +26,17 @@ final class Ancestry {
     private final Set<Digest> trusted = new LinkedHashSet<>();
 
     /** What contradicts an earlier audit is a finding, and what none has covered is a gap. */
-    Ancestry(Settled day, AuditChain chain, Set<Digest> mayTrust, Findings findings) {
-        this.day = day;
+    Ancestry(Stretch log, AuditChain chain, Set<Digest> mayTrust, Findings findings) {
+        this.log = log;
         this.chain = chain;
         this.mayTrust = mayTrust;
         this.findings = findings;
-        List<Block> blocks = day.history().blocks();
+        List<Block> blocks = log.history().blocks();
         this.latest = Optional.ofNullable(
-                        day.checkpoints().lowerEntry(blocks.getLast().height()))
+                        log.checkpoints().lowerEntry(blocks.getLast().height()))
                 .map(entry -> entry.getValue().statement());
-        day.history().base().ifPresent(base -> checkStart(base.checkpoint()));
-        day.inherited().ifPresent(last -> trust(last, "with which the previous cluster handed over"));
+        log.history().base().ifPresent(base -> checkStart(base.checkpoint()));
+        log.inherited().ifPresent(this::checkInherited);
         blocks.subList(0, blocks.size() - 1).forEach(this::checkEarlier);
         checkOwn(blocks.getLast());
     }
@@ -45,14 +45,25 @@ final class Ancestry {
         return List.copyOf(gaps);
     }
 
-    AuditChain.Link link() {
-        Block last = day.history().blocks().getLast();
-        return new AuditChain.Link(
-                day.auction().listing().name(),
-                last.height(),
-                digest(last),
-                day.basis().leadsTo(),
-                List.copyOf(trusted));
+    List<Digest> trusted() {
+        return List.copyOf(trusted);
+    }
+
+    AuditChain.Link link(String name) {
+        Block last = log.history().blocks().getLast();
+        return new AuditChain.Link(name, last.height(), digest(last), log.end().map(Checkpoint::statement), trusted());
+    }
+
+    private void checkInherited(Checkpoint last) {
+        chain.at(AuditChain.Link.HANDOVER)
+                .ifPresentOrElse(
+                        handover -> follow(
+                                handover,
+                                handover.checkpoint().equals(Optional.of(last.statement())),
+                                "the inherited state"),
+                        () -> trust(
+                                last,
+                                "with which the previous cluster handed over, and which 'gavel audit handover' would prove"));
     }
 
     private void checkStart(Checkpoint start) {
@@ -81,7 +92,7 @@ final class Ancestry {
     /** The rest of the log depends on nothing before a checkpoint, so one that is proved or trusted closes all gaps. */
     private void checkEarlier(Block block) {
         Optional<Digest> after =
-                Optional.ofNullable(day.checkpoints().get(block.height())).map(Checkpoint::statement);
+                Optional.ofNullable(log.checkpoints().get(block.height())).map(Checkpoint::statement);
         Optional<AuditChain.Link> earlier = chain.at(block.height());
         if (earlier.isPresent()) {
             follow(
@@ -136,6 +147,6 @@ final class Ancestry {
     }
 
     private Optional<Ended> settledAt(long height) {
-        return Optional.ofNullable(day.settlements().get(height));
+        return Optional.ofNullable(log.settlements().get(height));
     }
 }

@@ -45,6 +45,12 @@ public record Audit(
         UNCHAINED,
         FAILED;
 
+        /** @param link present if nothing was found and nothing is unproved */
+        static Verdict of(boolean sound, Optional<AuditChain.Link> link) {
+            return link.map(passed -> passed.trusted().isEmpty() ? PASSED : PASSED_ON_TRUST)
+                    .orElse(sound ? UNCHAINED : FAILED);
+        }
+
         @Override
         public String toString() {
             return name().toLowerCase(Locale.ROOT);
@@ -75,7 +81,7 @@ public record Audit(
         Findings findings = new Findings();
         progress.begin("log", 1);
         Optional<Settled> settled = findings.attempt(() -> Settled.read(cluster, export, manifest.auction()));
-        Optional<Ancestry> ancestry = settled.map(day -> new Ancestry(day, chain, trusted, findings));
+        Optional<Ancestry> ancestry = settled.map(day -> new Ancestry(day.stretch(), chain, trusted, findings));
         progress.step(1);
         Optional<Totals> totals = settled.flatMap(day -> audit(day, export, findings, progress));
         List<Finding> found = findings.sorted();
@@ -83,9 +89,8 @@ public record Audit(
         List<String> gaps = ancestry.map(Ancestry::gaps).orElse(List.of());
         boolean sound = found.isEmpty() && totals.isPresent();
         Optional<AuditChain.Link> link =
-                ancestry.filter(_ -> sound && gaps.isEmpty()).map(Ancestry::link);
-        Verdict verdict = link.map(passed -> passed.trusted().isEmpty() ? Verdict.PASSED : Verdict.PASSED_ON_TRUST)
-                .orElse(sound ? Verdict.UNCHAINED : Verdict.FAILED);
+                ancestry.filter(_ -> sound && gaps.isEmpty()).map(proved -> proved.link(name));
+        Verdict verdict = Verdict.of(sound, link);
         return new Audit(manifest.auction(), name, verdict, link.isPresent(), totals, found, gaps, link);
     }
 

@@ -3,6 +3,7 @@ package gavel.client.audit;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
+import gavel.protocol.ledger.Checkpoint;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -24,7 +25,14 @@ public record AuditChain(Digest cluster, List<Link> links) {
      * @param checkpoint the one after that block as the audit worked it out, if the log has one there
      * @param trusted the checkpoints that this audit, or one that it follows from, was told to take on trust
      */
-    public record Link(String name, long height, Digest block, Optional<Digest> checkpoint, List<Digest> trusted) {}
+    public record Link(String name, long height, Digest block, Optional<Digest> checkpoint, List<Digest> trusted) {
+        /** The height of the link that proves what the cluster inherited. */
+        static final long HANDOVER = 0;
+
+        static Link ofHandover(Checkpoint last, List<Digest> trusted) {
+            return new Link("the handover", HANDOVER, last.block(), Optional.of(last.statement()), trusted);
+        }
+    }
 
     public static AuditChain empty(Cluster cluster) {
         return new AuditChain(cluster.id(), List.of());
@@ -32,8 +40,12 @@ public record AuditChain(Digest cluster, List<Link> links) {
 
     /** A file that does not exist yet is an empty chain. */
     public static AuditChain read(Cluster cluster, Path file) {
-        AuditChain chain = Presence.exists(file) ? FORMAT.read(file) : empty(cluster);
-        if (!chain.cluster.equals(cluster.id())) {
+        return read(cluster.id(), file);
+    }
+
+    public static AuditChain read(Digest cluster, Path file) {
+        AuditChain chain = Presence.exists(file) ? FORMAT.read(file) : new AuditChain(cluster, List.of());
+        if (!chain.cluster.equals(cluster)) {
             throw new IllegalArgumentException(
                     "%s has the audits of cluster %s. Each key ceremony starts a chain of its own"
                             .formatted(file, chain.cluster));

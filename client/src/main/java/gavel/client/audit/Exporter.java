@@ -20,7 +20,6 @@ import gavel.protocol.lane.Tip;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Snapshot;
-import gavel.protocol.log.Block;
 import gavel.protocol.log.History;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
@@ -84,7 +83,8 @@ public final class Exporter {
                     ended.name() + " was cancelled, so its bids stay sealed: "
                             + ended.cancelled().get());
         }
-        History history = history(ended, pass);
+        LogReader log = new LogReader(archive, pass);
+        History history = log.extend(beforeListing(auction, ended.base(), log), ended.endedAt(), progress);
         Settled day = Settled.replay(cluster, history, auction);
         export.write(Export.LOG, List.of(history));
         List<Ciphertext> reserves = day.auction().reserves();
@@ -104,34 +104,16 @@ public final class Exporter {
         return manifest;
     }
 
-    private History history(Ended ended, Pass pass) {
-        History start = beforeListing(ended.id(), ended.base(), pass);
-        long from = start.base().map(base -> base.checkpoint().height()).orElse(0L);
-        progress.begin("log", ended.endedAt() - from);
-        List<Block> blocks = new ArrayList<>();
-        for (long next = from + 1;
-                next <= ended.endedAt();
-                next = blocks.getLast().height() + 1) {
-            List<Block> run = archive.blocks(next, ended.endedAt(), pass).join();
-            blocks.addAll(run);
-            progress.step(run.size());
-        }
-        return new History(start.base(), start.pages(), blocks);
-    }
-
     /**
      * The checkpoint at this height, or an earlier one if it has the auction already. A checkpoint holds the reserves
      * without the exchange's signature, and any cuts without their reports, so a quorum could put others there.
      */
-    private History beforeListing(Digest auction, long height, Pass pass) {
+    private History beforeListing(Digest auction, long height, LogReader log) {
+        History start = log.startAt(height);
         if (height == 0) {
-            return new History(Optional.empty(), List.of(), List.of());
+            return start;
         }
-        CertifiedCheckpoint base = archive.checkpoint(height).join();
-        List<byte[]> pages = IntStream.range(0, base.checkpoint().pages().size())
-                .mapToObj(page -> archive.page(base.checkpoint(), page, pass).join())
-                .toList();
-        Snapshot snapshot = Fault.ifRefused(Finding.Kind.LOG, "the snapshot", () -> Snapshot.of(pages));
+        Snapshot snapshot = LogReader.snapshot(start.pages());
         return snapshot.open().stream()
                 .filter(open -> open.id().equals(auction))
                 .findFirst()
@@ -140,8 +122,8 @@ public final class Exporter {
                         .filter(earlier -> earlier < Math.min(open.listedAt(), height))
                         .max()
                         .orElse(0))
-                .map(earlier -> beforeListing(auction, earlier, pass))
-                .orElseGet(() -> new History(Optional.of(base), pages, List.of()));
+                .map(earlier -> beforeListing(auction, earlier, log))
+                .orElse(start);
     }
 
     /**

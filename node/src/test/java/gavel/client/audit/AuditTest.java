@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.log.History;
 import gavel.client.audit.Complaint.Verdict;
 import gavel.client.audit.Finding.Kind;
 import gavel.crypto.sign.SigningKey;
@@ -204,6 +206,17 @@ class AuditTest {
         assertThat(audit(export, chain, forged).findings())
                 .extracting(Finding::kind)
                 .containsExactly(Kind.CHAIN);
+    }
+
+    @Test
+    void aQuorumThatHandsOverOtherBalancesThanItsLogGivesIsCaught() {
+        History log = day.stretch().history();
+        Checkpoint end = day.after().orElseThrow();
+        assertThat(HandoverAudit.replay(days.cluster, log, end).end()).contains(end);
+
+        Checkpoint forged = new Checkpoint(end.height(), end.block(), List.of(Digest.ZERO), end.successor());
+        assertThatThrownBy(() -> HandoverAudit.replay(days.cluster, log, forged))
+                .hasMessageContaining("does not follow from the log");
     }
 
     @Test
