@@ -4,6 +4,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Answers, Client, decode, type Hex, type Reason, type Transport, Unsent } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
+import { AuctionInfo } from "../src/client/records.ts";
 import { Market } from "./market.ts";
 
 type Reply = ReturnType<Transport>;
@@ -127,6 +128,19 @@ test("a refusal takes 2q - n validators that give the same reason", async () => 
   const [funds, down] = [refusing("insufficient_funds"), failing(new Unsent("it is down"))];
   assert.deepEqual(await meeting(funds, closed, down, down).place(bid()), { type: "unknown" });
   assert.deepEqual(await meeting(funds, down).place(bid()), { type: "refused", reason: "closed" });
+});
+
+test("a later close than the listing's is not believed, however many validators agree on it", async () => {
+  const lied = new Client(market.cluster, (member) => async (shard, path, body) => {
+    const reply = await pinned(member)(shard, path, body);
+    if (reply.status !== 200 || !path.endsWith("/auctions/today")) {
+      return reply;
+    }
+    const info = decode(AuctionInfo, reply.body);
+    return { ...reply, body: AuctionInfo.encode({ ...info, closeNs: info.closeNs + 6n * 3_600_000_000_000n }) };
+  });
+  assert.equal((await meeting().auction("today")).id, auction);
+  await assert.rejects(lied.auction("today"), /a false name or close/);
 });
 
 test("a paused validator and then a killed one cost a running client no bid", async () => {

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.core.Peer;
+import gavel.node.Node;
 import gavel.node.watch.Probe;
 import gavel.node.watch.Warmth;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class WarmUpTest {
@@ -52,6 +56,34 @@ class WarmUpTest {
         assertThat(WarmUp.wantsMore(8_000, Duration.ofSeconds(10))).isTrue();
         assertThat(WarmUp.wantsMore(30_000, Duration.ofSeconds(10))).isFalse();
         assertThat(WarmUp.wantsMore(0, Duration.ofMinutes(5))).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the warm-up shares the cores with an auction until 5 minutes before its close",
+            withExceptions = AssertionError.class)
+    void itLeavesTheCoresToAnAuctionThatIsOpen() throws Exception {
+        try (PracticeCluster real = PracticeCluster.start((_, host) -> host);
+                Network network = new Network(real.cluster())) {
+            Listing open = new Listing(
+                    "open", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("lot")));
+            network.client()
+                    .exchange(real.exchange())
+                    .list(open, List.of(Money.ZERO))
+                    .join();
+            Node first = real.nodes().getFirst();
+            await("it has the listing", () -> first.health().logHeight() > 0);
+
+            CompletableFuture<Boolean> practises = new CompletableFuture<>();
+            first.warmUp((_, host) -> {
+                practises.complete(true);
+                return host;
+            });
+            await(
+                    "it has decided",
+                    () -> practises.isDone() || first.health().warmth().equals(Optional.of(Warmth.PUT_OFF)));
+            assertThat(practises).isNotDone();
+        }
     }
 
     @Test
