@@ -1,6 +1,7 @@
 package gavel.cli.desk;
 
 import gavel.client.sheet.Sheet;
+import gavel.node.net.ListeningTransport;
 import gavel.node.web.Page;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
@@ -30,21 +31,27 @@ final class DeskServer implements AutoCloseable {
     private final Tickets tickets = new Tickets();
     private final Executor threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setEventLoopPoolSize(1)
-            .setUseDaemonThread(true)
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final ListeningTransport transport = new ListeningTransport();
+    private final Vertx vertx = Vertx.builder()
+            .withTransport(transport)
+            .with(new VertxOptions()
+                    .setEventLoopPoolSize(1)
+                    .setUseDaemonThread(true)
+                    .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+            .build();
 
     /** Returns the address to open, which is as secret as the account's key while the desk runs. */
     String listen(Desk desk, int port) throws IOException {
         try {
-            return gate.address(vertx.createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
+            int opened = vertx.createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
                     .requestHandler(routes(desk))
                     .listen(port, Gate.HOST)
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join()
-                    .actualPort());
+                    .actualPort();
+            transport.accept();
+            return gate.address(opened);
         } catch (CompletionException e) {
             throw new IOException("cannot listen on port " + port + ": " + e.getCause(), e);
         }

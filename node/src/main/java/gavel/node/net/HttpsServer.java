@@ -56,6 +56,7 @@ public final class HttpsServer implements AutoCloseable {
     private final Quota unfinished;
     private final Quota heldBytes;
     private final ConnectionAcceptor acceptor;
+    private final ListeningTransport transport;
     private final Vertx vertx;
     private final int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
     /** For framed connections that are no strangers. Each loop carries some tens of thousands of requests a second. */
@@ -77,7 +78,7 @@ public final class HttpsServer implements AutoCloseable {
         this.unfinished = new Quota(bounds.unfinished());
         this.heldBytes = new Quota(bounds.heldBytes());
         this.acceptor = new ConnectionAcceptor(site, bounds.connections(), this::framed);
-        ListeningTransport transport = new ListeningTransport(acceptor::listener);
+        this.transport = new ListeningTransport(acceptor::listener);
         this.knownLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());
         // A thread inherits the niceness of the one that starts it.
@@ -112,6 +113,7 @@ public final class HttpsServer implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
+            transport.accept();
         } catch (CompletionException e) {
             throw new IOException(
                     "cannot listen for clients on %s:%d: %s"

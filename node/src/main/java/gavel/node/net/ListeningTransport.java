@@ -6,30 +6,57 @@ import io.netty.bootstrap.ServerBootstrapConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.socket.DatagramChannel;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Vert.x's own transport, with a handler on each listening socket. Vert.x has no other way to give up a connection
  * that is only accepted.
+ *
+ * <p>Vert.x also opens a port before it gives it an event loop, and loses a connection that comes in between. So
+ * connections wait in the kernel until {@link #accept}.
  */
-final class ListeningTransport implements Transport, io.vertx.core.spi.transport.Transport {
+public final class ListeningTransport implements Transport, io.vertx.core.spi.transport.Transport {
     private final io.vertx.core.spi.transport.Transport sockets = (Epoll.isAvailable() ? EPOLL : NIO).implementation();
     private final Function<ServerBootstrapConfig, ChannelHandler> onListener;
+    private final Set<Channel> listeners = ConcurrentHashMap.newKeySet();
+
+    /** For a server that leaves its connections to Vert.x. */
+    public ListeningTransport() {
+        this(_ -> new ChannelInboundHandlerAdapter());
+    }
 
     ListeningTransport(Function<ServerBootstrapConfig, ChannelHandler> onListener) {
         this.onListener = onListener;
     }
 
+    /** Call it once Vert.x has said that it listens. */
+    public void accept() {
+        listeners.forEach(listener -> listener.config().setAutoRead(true));
+    }
+
     @Override
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
-        sockets.configure(config, domainSocket, bootstrap.handler(onListener.apply(bootstrap.config())));
+        ChannelHandler handler = onListener.apply(bootstrap.config());
+        bootstrap.option(ChannelOption.AUTO_READ, false).handler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel listener) {
+                listeners.add(listener);
+                listener.pipeline().addLast(handler);
+            }
+        });
+        sockets.configure(config, domainSocket, bootstrap);
     }
 
     @Override

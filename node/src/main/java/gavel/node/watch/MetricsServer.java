@@ -1,5 +1,6 @@
 package gavel.node.watch;
 
+import gavel.node.net.ListeningTransport;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -11,10 +12,14 @@ import java.util.concurrent.CompletionException;
 
 /** The metrics' own port, in plain HTTP. They show when bids arrive and how many, so the API's port has none. */
 public final class MetricsServer implements AutoCloseable {
-    private final Vertx vertx = Vertx.vertx(new VertxOptions()
-            .setEventLoopPoolSize(1)
-            .setUseDaemonThread(true)
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private final ListeningTransport transport = new ListeningTransport();
+    private final Vertx vertx = Vertx.builder()
+            .withTransport(transport)
+            .with(new VertxOptions()
+                    .setEventLoopPoolSize(1)
+                    .setUseDaemonThread(true)
+                    .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+            .build();
     private final int port;
 
     public MetricsServer(Metrics metrics, SocketAddress address) throws IOException {
@@ -28,6 +33,7 @@ public final class MetricsServer implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
+            transport.accept();
         } catch (CompletionException e) {
             close();
             throw new IOException(
