@@ -52,7 +52,12 @@ public final class ClusterCommand {
             StandingCluster cluster = existing();
             note.accept("Starting " + cluster.processes().size() + " processes...");
             try (Observer observer = new Observer(cluster.folder().cluster())) {
-                cluster.up(List.of(Gavel.class.getName(), "validator", "run"), observer::allReady);
+                Readiness readiness = new Readiness(cluster.folder().cluster(), observer::allReady);
+                cluster.up(List.of(Gavel.class.getName(), "validator", "run"), readiness);
+                readiness
+                        .down()
+                        .forEach(health -> note.accept("Validator %d of shard %d runs, but takes no bids: %s."
+                                .formatted(health.validator(), health.shard(), health.describe())));
             }
             return cluster;
         }

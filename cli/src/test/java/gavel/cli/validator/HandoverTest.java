@@ -185,7 +185,8 @@ class HandoverTest {
         write("lots.csv", "lot,reserve\nnorth,1\n");
         admin.ok(exchange(cluster, "list @lots.csv --close +3s --name " + name));
         admin.ok("auction results --wait --auction %s --cluster %s".formatted(name, file(cluster)));
-        String export = "audit export %s --out @%s --key @exchange.key --cluster %s".formatted(name, name, file(cluster));
+        String export =
+                "audit export %s --out @%s --key @exchange.key --cluster %s".formatted(name, name, file(cluster));
         Administrator.Ran exported = admin.gavel(export);
         while (exported.text().contains("is not settled yet")) {
             exported = admin.gavel(export);
