@@ -7,6 +7,7 @@ import gavel.client.Times;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.message.Message;
+import gavel.node.net.SocketWatcher;
 import gavel.node.watch.Health;
 import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;
@@ -32,7 +33,8 @@ class ClusterUpTest {
 
     @Test
     void itDoesNotWaitForAProcessThatHasSealedEarly(@TempDir Path dir) throws Exception {
-        try (EmbeddedCluster running = new EmbeddedCluster(dir, LAST, 3, this::withClock, _ -> true);
+        try (EmbeddedCluster running =
+                        new EmbeddedCluster(dir, LAST, 3, this::withClock, SocketWatcher.NONE, _ -> true);
                 Observer observer = new Observer(running.folder().cluster())) {
             Cluster cluster = running.folder().cluster();
             Listing listing = new Listing(
