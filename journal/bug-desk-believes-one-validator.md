@@ -10,8 +10,12 @@ for news of its auction. A liar was the only ready one in an outage, and could p
 **Fix.** `QuorumWatch` finds 2q - n validators that say that they are ready, and then asks one of them at each look, in turn. If one is
 not ready it looks for 2q - n again. The number of requests is the same, and six liars can put news off by 12 s at most.
 
-**What has no fix.** The board's page, its keys and its answers all come from the validator that serves it, and a browser cannot pin another's
-key. And a process cannot tell from a slot, which is a hash, that another shard has it, so `excluded` speaks only for the shard that was asked.
-Gavel's clients always ask the account's.
+**What has no fix.** The board's page, its keys and its answers all come from the validator that serves it, so a liar would leave out any check that the page made.
+A browser cannot pin another validator's key either. The desk, which runs on the trader's machine, believes only 2q - n.
 
-**Test.** `ReaderTest.liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks`.
+A process cannot tell from a slot, which is a hash, that another shard has it, so `excluded` speaks only for the shard that was asked. The question is the same
+bytes at the right shard and at a wrong one. Refusing questions that name no account would leave released clients polling for good. Asking the other shards would make
+every honest `excluded` wait for all of them to be up, and need seven answers from each. The API says what the word means, and Gavel's clients always ask the account's shard.
+
+**Test.** `ReaderTest.liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks`. `TallyingTest.noShardCallsARevealedSlotExcluded`, and "the board does not show a stage
+that only its own validator claims" in `web/test/browser.test.ts`, are expected to fail.

@@ -18,13 +18,16 @@ Two other ways were weighed:
   a change and leaves the old bid its rank.
 - Validators could promise never to vote for a refused entry. An honest lane that already has a copy would then never be certified.
 
-**What stays.** `Bidding.send` and TypeScript's `place` have no key to withdraw with. They give these four reasons when they know of no
-copy, and their documents say that only a withdrawal rules one out. A refusal that an earlier release stored keeps its meaning, or the desk
-would send a bid that its trader had given up.
+`Bidding.send` and TypeScript's `place` at first went on calling these four reasons a refusal when they knew of no copy, which a liar can keep unknown.
+They now give `Unknown`, with the reason as its `objection`. A new kind of fate was rejected, since every `switch` over fates would stop compiling, and
+programs already treat `Unknown` as a bid that may count.
+
+A refusal that an earlier release stored keeps its meaning, or the desk would send a bid that its trader had given up.
 
 **Cost.** The command exits with 3 and not 1, and the bid holds its deposit in the folder until it is withdrawn.
 
 A tester's script for a refused bid that came back with its file waited for the desk to say "Refused". It passes with that one step changed
 to "No receipt yet".
 
-**Test.** `AccountsTest.aBidThatValidatorsTurnAwayForFundsStaysInDoubtUntilItIsTakenOrWithdrawn`.
+**Test.** `AccountsTest.aBidThatValidatorsTurnAwayForFundsStaysInDoubtUntilItIsTakenOrWithdrawn`, `BiddingTest.aReasonThatCanPassIsNoRefusalAndNeedsAnHonestValidatorAmongItsAuthors`,
+and "a lack of funds is no refusal" in `web/test/client.test.ts`.

@@ -3,8 +3,10 @@ import assert from "node:assert/strict";
 import { request } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import type { Page } from "playwright-core";
+import { decode } from "../src/client/codec.ts";
 import { type Hex, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
+import { Auctions } from "../src/client/records.ts";
 import { Market } from "./market.ts";
 import { PHONE, row, see } from "./pages.ts";
 
@@ -145,6 +147,21 @@ test("the board shows nothing of a result that was tampered with", async () => {
   await see(board, "does not verify");
   assert.equal(await board.getByText("solar").count(), 0);
   await board.close();
+});
+
+const TRUSTS_ITS_SERVER = { todo: "the page, its keys and its answers all come from the validator that serves it" };
+test("the board does not show a stage that only its own validator claims", TRUSTS_ITS_SERVER, async (t) => {
+  const board = await market.open(market.board());
+  t.after(() => board.close());
+  await board.route("**/v1/auctions?from=*", async (route) => {
+    const { auctions } = decode(Auctions, await (await route.fetch()).body());
+    const lies = auctions.map((auction) => ({ ...auction, stage: "cancelled" as const, reason: "A lie" }));
+    await route.fulfill({ body: Buffer.from(Auctions.encode({ auctions: lies, next: undefined })) });
+  });
+  await board.goto(`${market.board()}#/auctions/${tomorrow}`);
+  await board.reload();
+  await row(board, "north").waitFor();
+  assert.doesNotMatch(await board.locator("main").innerText(), /Cancelled/);
 });
 
 test("a board whose validator has gone silent says so once, and no longer claims a quorum", async () => {

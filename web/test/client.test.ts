@@ -61,13 +61,13 @@ test("a bid that was taken before is not refused on a liar's word when it is pla
   assert.equal((await meeting(closed, real, real, real).place({ ...entry })).type, "acknowledged");
 });
 
-test("a lack of funds is no refusal of an entry that an earlier run may have sent", async () => {
+test("a lack of funds is no refusal, and no objection to an entry that an earlier run may have sent", async () => {
   const [entry, funds] = [bid(), refusing("insufficient_funds")];
   assert.deepEqual(await meeting(funds, funds).place({ ...entry }), { type: "unknown" });
-  assert.deepEqual(await meeting(funds, funds).place(entry), { type: "refused", reason: "insufficient_funds" });
+  assert.deepEqual(await meeting(funds, funds).place(entry), { type: "unknown", objection: "insufficient_funds" });
 });
 
-test("no refusal that can pass stands while a validator may hold a copy, on a repeat either", async () => {
+test("no objection is given while a validator may hold a copy, on a repeat either", async () => {
   const funds = refusing("insufficient_funds");
   for (const holder of [saying({ type: "pending" }), refusing("no_quorum"), failing(new Error("the reply was lost"))]) {
     const [client, entry] = [meeting(holder, funds, funds, funds, funds), bid()];

@@ -72,7 +72,7 @@ export class Market {
     await this.gavel("exchange", "enrol", this.file("accounts.csv", ["account,key", ...keys]));
     const credits = accounts.map((name) => `${name},${funds}`);
     const file = this.file("credits.csv", ["account,amount", ...credits]);
-    await this.gavel("exchange", "credit", file, "--reference", "opening-funds");
+    await this.gavel("exchange", "credit", file, "--reference", `funds-${accounts[0]}`);
   }
 
   /** Each lot is "name,reserve,deposit,lowest,highest". */

@@ -10,10 +10,11 @@ import { change, press, row, see, type } from "./pages.ts";
 const NAMES = ["a", "b", "c", "d", "e", "f", "g", "h"].map((letter) => `lot-${letter}`);
 const LOTS = NAMES.map((lot) => `${lot},1000,5000,,`);
 const POLLS = 60;
+const LONGEST_SET_UP_S = 720;
+const UNDER_WAY = 202;
 
 const market = new Market();
 let long: Hex;
-let brief: Hex;
 let briefCloseMs: number;
 let signal: Awaited<ReturnType<Market["freezer"]>>;
 let pages: Record<"restarted" | "lacking" | "late" | "standby", Page>;
@@ -40,9 +41,29 @@ async function onOldCopy(account: string, auction: Hex): Promise<Page> {
   return page;
 }
 
+/** It must all happen before a close that the tests then wait for. If that comes too soon, it starts over with a later one. */
+async function withdrawsAsTheOutageBegins(seconds = 45): Promise<Page> {
+  const account = `late-${seconds}`;
+  await market.enrol([account], "1000000");
+  briefCloseMs = Date.now() + seconds * 1_000;
+  try {
+    const page = await onOldCopy(account, await market.list(account, new Date(briefCloseMs).toISOString(), LOTS));
+    signal("SIGSTOP");
+    await press(page, "Withdraw the bid on lot-a");
+    await row(page, "lot-a", "Withdrawal pending").waitFor();
+    return page;
+  } catch (error) {
+    if (Date.now() < briefCloseMs || seconds >= LONGEST_SET_UP_S) {
+      throw error;
+    }
+    signal("SIGCONT");
+    return withdrawsAsTheOutageBegins(4 * seconds);
+  }
+}
+
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4");
-  await market.enrol(["restarted", "lacking", "late", "standby"], "1000000");
+  await market.enrol(["restarted", "lacking", "standby"], "1000000");
   long = await market.list("long", "+2h", LOTS);
   const file = market.file("bids.csv", ["lot,amount", ...NAMES.map((lot) => `${lot},1400`)]);
   const [restarted, lacking, standby] = await Promise.all([
@@ -54,13 +75,9 @@ before(async () => {
   await see(standby, "Check before you send");
   await market.bid("standby", long, "place", "lot-b", "1500");
   signal = await market.freezer([1, 2, 3, 4]);
-  brief = await market.list("brief", "+45s", LOTS);
-  briefCloseMs = Number((await market.client.auction(brief)).closeNs / 1_000_000n);
-  pages = { restarted, lacking, standby, late: await onOldCopy("late", brief) };
-  signal("SIGSTOP");
+  pages = { restarted, lacking, standby, late: await withdrawsAsTheOutageBegins() };
   await press(standby, "Seal and send 1 bid");
   await press(lacking, "Withdraw the bid on lot-a");
-  await press(pages.late, "Withdraw the bid on lot-a");
 });
 
 after(async () => {
@@ -71,13 +88,17 @@ after(async () => {
 test("while no validator answers, a reloaded page lists the bids and takes a change to each", async () => {
   const desk = pages.restarted;
   await desk.reload();
-  // More than the connections that a browser opens to one host.
+  const polls: number[] = [];
+  desk.on("response", (reply) => reply.url().includes("/answers/") && polls.push(reply.status()));
+  // These are more than the connections that a browser opens to one host, so none may keep one while it waits.
   for (const lot of NAMES.slice(1)) {
-    await withdraw(desk, lot);
+    const [reply] = await Promise.all([desk.waitForResponse("**/withdraw?*"), withdraw(desk, lot)]);
+    assert.equal(reply.status(), UNDER_WAY);
   }
   for (const lot of NAMES.slice(1)) {
-    await row(desk, lot, "withdrawal pending").waitFor({ timeout: 20_000 });
+    await row(desk, lot, "withdrawal pending").waitFor();
   }
+  assert.ok(polls.includes(UNDER_WAY), "a question about a ticket is answered before the work is done");
   await see(desk, "has not been compared with the cluster");
 
   await change(desk, "lot-a");

@@ -110,8 +110,8 @@ export class Delivery {
 
   private finish(): void {
     for (const parcel of this.parcels.filter(({ settled }) => !settled)) {
-      const { refusal: reason, entry } = parcel;
-      parcel.settle(reason && untaken.has(entry) ? { type: "refused", reason } : UNKNOWN);
+      const { refusal: objection, entry } = parcel;
+      parcel.settle(objection && untaken.has(entry) ? { type: "unknown", objection } : UNKNOWN);
     }
   }
 }

@@ -26,8 +26,11 @@ export class Unsent extends Error {}
 export type Fate =
   | { type: "acknowledged"; receipt: Receipt; rank: Rank }
   | { type: "refused"; reason: Reason }
-  /** There is no receipt, but the entry may be in the revealed set. */
-  | { type: "unknown" };
+  /**
+   * There is no receipt, but the entry may be in the revealed set. An `objection` is why validators turned away every copy
+   * that was sent. It can pass, and a copy that was kept is then taken unless the entry is withdrawn.
+   */
+  | { type: "unknown"; objection?: Reason };
 
 /** A validator's word that the request is at fault, so that asking again would not help. */
 export class Rejected extends Error {}

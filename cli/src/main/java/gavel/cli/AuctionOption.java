@@ -65,7 +65,10 @@ public final class AuctionOption {
                                     Words.time(auction.closeNs()),
                                     namesake.isPresent() ? auction.id() : auction.name()));
         }
-        if (client.cluster().roster().epoch() > 1 && (name == null || trader.hasBidElsewhere(name, all(client)))) {
+        if (client.cluster().roster().epoch() > 1
+                && (name == null
+                        || trader.hasBidElsewhere(name, all(client))
+                        || Futures.await(client.reader().isInheritedName(name)))) {
             throw new Failure(
                     Exit.BAD_INPUT,
                     ("nothing was sent: this command could be a repeat of one for an auction before the handover. "

@@ -54,7 +54,7 @@ class LastInstructionTest extends Market {
         Fate unrevised = withCluster(client -> Futures.await(client.bidding(auction.id(), auction.closeNs(), 0)
                 .send(withoutRevision)
                 .getFirst()));
-        assertThat(unrevised).isEqualTo(new Fate.Refused(Reason.TOO_MANY_BIDS));
+        assertThat(unrevised).isEqualTo(new Fate.Unknown(Reason.TOO_MANY_BIDS));
         ok("auction results --wait");
         assertThat(json("account winnings").findValuesAsText("price"))
                 .containsExactly("90.00", "90.00", "90.00", "190.00");

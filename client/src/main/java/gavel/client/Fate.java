@@ -22,6 +22,15 @@ public sealed interface Fate {
         };
     }
 
+    /** What validators said against the entry, whether or not that is final. */
+    default Optional<Reason> against() {
+        return switch (this) {
+            case Refused(Reason reason) -> Optional.of(reason);
+            case Unknown(Optional<Reason> objection) -> objection;
+            case Acknowledged _, Revealed _, Excluded _ -> Optional.empty();
+        };
+    }
+
     /** The entry will be in the revealed set. The receipt is verified. */
     @Tag(1)
     record Acknowledged(Receipt receipt) implements Fate {}
@@ -30,10 +39,7 @@ public sealed interface Fate {
     @Tag(2)
     record Revealed(RevealedRow row, ProvedRow proof) implements Fate {}
 
-    /**
-     * The reason is true, or was then. If it {@link Reason#isFinal is final}, the entry never counts. Otherwise no copy
-     * that this call sent is known to be out, but one that was kept can be taken later, unless the entry is withdrawn.
-     */
+    /** The entry never counts, whoever has a copy. The reason is true, and {@link Reason#isFinal final}. */
     @Tag(3)
     record Refused(Reason reason) implements Fate {}
 
@@ -41,7 +47,19 @@ public sealed interface Fate {
     @Tag(4)
     record Excluded() implements Fate {}
 
-    /** There is no receipt, but a copy may be in the cut. */
+    /**
+     * There is no receipt, but a copy may be in the cut, or may yet be taken unless the entry is withdrawn.
+     *
+     * @param objection why validators turned away every copy that was sent. It was true, and can pass
+     */
     @Tag(5)
-    record Unknown() implements Fate {}
+    record Unknown(Optional<Reason> objection) implements Fate {
+        public Unknown() {
+            this(Optional.empty());
+        }
+
+        public Unknown(Reason objection) {
+            this(Optional.of(objection));
+        }
+    }
 }

@@ -99,6 +99,12 @@ public final class Reader {
                 Replies.Successor::cluster);
     }
 
+    /** Whether a cluster before a handover had an auction of this name. */
+    public CompletableFuture<Boolean> isInheritedName(String auction) {
+        Call call = Call.get(Urls.inheritedName(Names.check("auction", auction)));
+        return Futures.map(ask(0, call, Replies.InheritedName.class).agreed(), Replies.InheritedName::used);
+    }
+
     /** The certified checkpoint that ends the log, if this validator has it. */
     CompletableFuture<Optional<CertifiedCheckpoint>> finalState(int validator) {
         return client.call(validator, 0, Call.get(Urls.SUCCESSOR))

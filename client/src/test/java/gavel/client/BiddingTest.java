@@ -77,7 +77,8 @@ class BiddingTest extends OnScriptedCluster {
     @EnumSource(names = {"CLOSED", "CANCELLED", "UNKNOWN_ACCOUNT"})
     void liarsCannotChooseTheReasonForARefusal(Reason truth) {
         servers.script = asked -> refuse(asked, asked.turn() < LIARS ? Reason.INSUFFICIENT_FUNDS : truth);
-        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Refused(truth));
+        assertThat(send(bids(1), LATER))
+                .containsExactly(truth.isFinal() ? new Fate.Refused(truth) : new Fate.Unknown(truth));
     }
 
     @Test
@@ -93,9 +94,9 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
-    void aRefusalStandsOnceAnHonestValidatorMustBeAmongItsAuthors() {
+    void aReasonThatCanPassIsNoRefusalAndNeedsAnHonestValidatorAmongItsAuthors() {
         servers.script = asked -> refuse(asked, Reason.INSUFFICIENT_FUNDS);
-        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Refused(Reason.INSUFFICIENT_FUNDS));
+        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Unknown(Reason.INSUFFICIENT_FUNDS));
         assertThat(servers.validatorsAsked()).hasSizeGreaterThan(LIARS);
     }
 
@@ -112,9 +113,9 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
-    void anAuctionThatNeverArrivesIsARefusal() {
+    void anAuctionThatNeverArrivesIsAnObjection() {
         servers.script = asked -> refuse(asked, Reason.UNKNOWN_AUCTION);
-        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Refused(Reason.UNKNOWN_AUCTION));
+        assertThat(send(bids(1), LATER)).containsExactly(new Fate.Unknown(Reason.UNKNOWN_AUCTION));
     }
 
     @Test
@@ -201,14 +202,14 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
-    void aRefusalThatFollowsOthersRefusalsEndsTheDoubt() {
+    void anObjectionIsGivenOnceEveryCopyHasBeenTurnedAway() {
         assertThat(refusedForFundsBefore(asked -> refuse(asked, Reason.INSUFFICIENT_FUNDS)))
-                .isEqualTo(new Fate.Refused(Reason.INSUFFICIENT_FUNDS));
+                .isEqualTo(new Fate.Unknown(Reason.INSUFFICIENT_FUNDS));
     }
 
     @ParameterizedTest
     @EnumSource(names = {"SILENCE", "HANGS_UP", "PENDING", "TOO_FEW_VOTES"})
-    void aLackOfFundsIsNoRefusalWhileACopyMayBeOut(Lie holder) {
+    void aLackOfFundsIsNoObjectionWhileACopyMayBeOut(Lie holder) {
         assertThat(refusedForFundsBefore(asked -> holder.answer.accept(this, asked)))
                 .isEqualTo(new Fate.Unknown());
     }

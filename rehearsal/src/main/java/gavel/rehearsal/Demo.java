@@ -105,6 +105,8 @@ public final class Demo {
             case Fate.Acknowledged _ ->
                 "validators see %s..., and %d sign its receipt".formatted(body, cluster.quorum());
             case Fate.Refused(Reason reason) -> "refused: " + reason.explanation();
+            case Fate.Unknown(Optional<Reason> objection)
+            when objection.isPresent() -> "not taken: " + objection.get().explanation();
             default -> "not acknowledged";
         };
     }

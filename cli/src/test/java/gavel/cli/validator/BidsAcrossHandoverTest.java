@@ -22,9 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A successor does not know its predecessor's auctions, but a trader's command may still be a repeat of one for them. */
+/** A trader's command to a successor may be a repeat of one for its predecessor's auctions. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BidsAcrossHandoverTest {
     private static final List<String> MEMBERS = List.of("a", "b");
@@ -77,9 +76,6 @@ class BidsAcrossHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the folder knows the predecessor's names, and a first try may have left nothing there",
-            withExceptions = AssertionError.class)
     void norDoesTheRepeatOfACommandThatLeftNoTrace() {
         admin.refused("bid place north 20 --account @boris --auction daily" + NEXT, 2, "give --auction " + daily);
     }

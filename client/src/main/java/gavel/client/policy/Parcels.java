@@ -112,8 +112,8 @@ final class Parcels {
     }
 
     /**
-     * Settles each entry that needs no more tries, and says whether that was all. A refusal that is not final counts only
-     * if no copy may have been taken.
+     * Settles each entry that needs no more tries, and says whether that was all. A reason that is not final is only an
+     * objection, and is passed on if no copy may have been taken.
      *
      * @param flying whether a request is still out
      */
@@ -149,7 +149,7 @@ final class Parcels {
     private void endDoubts(boolean copyMayBeOut) {
         for (Parcel parcel : doubted) {
             Reason reason = parcel.believedReason(routes.cluster()).orElseThrow();
-            parcel.fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Refused(reason));
+            parcel.fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Unknown(reason));
         }
         doubted.clear();
     }

@@ -357,17 +357,14 @@ public final class BidStore {
         switch (fate) {
             case Fate.Acknowledged(Receipt receipt) ->
                 add(new Received(slot, position(receipt.next()), receipt.path()));
-            case Fate.Refused(Reason reason) -> {
-                if (reason.isFinal()) {
-                    add(new Refused(slot, reason));
-                } else if (objections.get(slot) != reason) {
-                    add(new TurnedAway(slot, reason));
-                }
-            }
+            case Fate.Refused(Reason reason) -> add(new Refused(slot, reason));
             case Fate.Revealed(RevealedRow row, ProvedRow proof) ->
                 add(new Revealed(slot, row, Optional.of(proof).filter(_ -> !receipts.containsKey(slot))));
             case Fate.Excluded _ -> add(new Excluded(slot));
-            case Fate.Unknown _ -> {}
+            case Fate.Unknown(Optional<Reason> objection) ->
+                objection
+                        .filter(reason -> objections.get(slot) != reason)
+                        .ifPresent(reason -> add(new TurnedAway(slot, reason)));
         }
     }
 

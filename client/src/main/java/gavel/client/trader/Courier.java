@@ -70,7 +70,7 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
             }
             List<Fate> answers =
                     fates.stream().map(fate -> fate.getNow(new Fate.Unknown())).toList();
-            if (answers.stream().anyMatch(Fate.Refused.class::isInstance)) {
+            if (answers.stream().anyMatch(fate -> fate.against().isPresent())) {
                 accesses.forget();
             }
             if (!outcome.isWhole()

@@ -65,7 +65,8 @@ class FullLedgerTest {
                 Optional.empty(),
                 Optional.empty(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     private static Outcome give(Market exchange, Ledger ledger, Instruction instruction) {

@@ -27,9 +27,11 @@ import gavel.wire.Digest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
     private static final TestCluster KEYS = TestCluster.of(3, 2, 2);
@@ -174,6 +176,39 @@ class LedgerTest {
     }
 
     @Test
+    void anHeirKeepsItsPredecessorsAuctionNamesAlsoAcrossASnapshot() {
+        Market next = market.next(1);
+        Ledger heir = heirOfOneDay(next, order -> order);
+        heir.apply(List.of(next.order(Instruction.HandOver.to(next.next(1).cluster))));
+        Ledger restored = new Ledger(next.cluster);
+        restored.restore(Snapshot.of(heir.snapshot().pages()));
+        assertThat(List.of("day", "night")).map(restored::hasInheritedName).containsExactly(true, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an older log must lead to the checkpoints that it had, which hold no names",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatTookOverUnderAnEarlierRelease() {
+        assertThat(heirOfOneDay(market.next(1), Command.OrderV1::new).hasInheritedName("day"))
+                .isTrue();
+    }
+
+    private Ledger heirOfOneDay(Market next, Function<Order, Command> form) {
+        list("day");
+        close("day");
+        apply(market.settle("day", "alice", 5));
+        order(Instruction.HandOver.to(next.cluster));
+        List<byte[]> pages = ledger.snapshot().pages();
+        Checkpoint last = Checkpoint.of(ledger.snapshot(), Digest.ZERO, pages);
+        var certified = new CertifiedCheckpoint(last, KEYS.certify(last.statement(), 1));
+        Ledger heir = new Ledger(next.cluster);
+        Instruction.Inherit.from(market.cluster, certified, pages)
+                .forEach(page -> heir.apply(List.of(form.apply(next.order(page)))));
+        return heir;
+    }
+
+    @Test
     void anHeirTakesOverOnlyFromTheClusterThatItsRosterNames() {
         Roster real = market.cluster.roster();
         Market trial =
@@ -252,7 +287,8 @@ class LedgerTest {
                 real.predecessor(),
                 real.successor(),
                 real.payouts(),
-                real.upgrade());
+                real.upgrade(),
+                real.inheritedNames());
 
         Ledger empty = new Ledger(KEYS.cluster());
         assertThatIllegalArgumentException().isThrownBy(() -> empty.restore(forged));

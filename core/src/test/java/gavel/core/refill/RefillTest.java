@@ -50,7 +50,8 @@ class RefillTest {
                         Optional.empty(),
                         Optional.empty(),
                         List.of(),
-                        Optional.empty()));
+                        Optional.empty(),
+                        List.of()));
         self.activate();
         refill = new Refill(
                 self,

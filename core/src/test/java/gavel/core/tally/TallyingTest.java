@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TallyingTest {
     @ParameterizedTest
@@ -85,6 +86,19 @@ class TallyingTest {
         assertThat(slow.published(day.auction.id()).orElseThrow().result().verify(day.cluster))
                 .isTrue();
         assertThat(slow.fate(day.auction.id(), day.bids.getFirst().slot())).isEqualTo(new SlotFate.Unknown());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a process has only its own shard's rows, and cannot tell from a slot that it is another's",
+            withExceptions = AssertionError.class)
+    void noShardCallsARevealedSlotExcluded() {
+        Tallies day = new Tallies(2);
+        day.runMs(150);
+        Tallies.Bid elsewhere =
+                day.bids.stream().filter(bid -> bid.shard() == 1).findFirst().orElseThrow();
+        assertThat(day.at(1, 0).results.fate(day.auction.id(), elsewhere.slot()))
+                .isNotEqualTo(new SlotFate.Excluded());
     }
 
     @Test

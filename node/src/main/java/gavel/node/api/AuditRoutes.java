@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.lane.LaneStore;
 import gavel.core.log.LogArchive;
+import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.LaneId;
@@ -65,6 +66,14 @@ final class AuditRoutes {
             long height = backend.ledger().height();
             request.reply(new Replies.Successor(successor, successor.flatMap(_ -> log().checkpoint(height))));
         });
+    }
+
+    void inheritedName(Request request) {
+        String name = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.InheritedName(backend.ledger().hasInheritedName(name))));
     }
 
     void checkpoint(Request request) {

@@ -499,6 +499,19 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Successor"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/inherited-names/{auction}:
+    get:
+      operationId: inheritedName
+      summary: Whether a cluster before a handover had an auction of this name
+      parameters:
+        - {name: auction, in: path, required: true, description: A name., schema: {type: string}}
+      responses:
+        "200":
+          description: It has no proof, so believe 2q - n validators. A handover by a release before 3.0.0 passed on no names.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.InheritedName"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/checkpoints/{height}:
     get:
       operationId: checkpoint
@@ -1379,6 +1392,11 @@ components:
       required: [holds]
       properties:
         holds: {type: boolean}
+    Replies.InheritedName:
+      type: object
+      required: [used]
+      properties:
+        used: {type: boolean}
     Replies.OwnEntries:
       type: object
       required: [sums, entries, more]

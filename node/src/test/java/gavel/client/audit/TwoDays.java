@@ -151,7 +151,8 @@ final class TwoDays {
                 real.predecessor(),
                 real.successor(),
                 real.payouts(),
-                real.upgrade());
+                real.upgrade(),
+                real.inheritedNames());
         Checkpoint checkpoint = Checkpoint.of(
                 snapshot, quiet.read(Export.BALANCES).getFirst().checkpoint().block(), snapshot.pages());
         List<Block> blocks = export.read(Export.LOG).getFirst().blocks().stream()

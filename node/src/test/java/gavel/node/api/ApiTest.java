@@ -147,7 +147,7 @@ class ApiTest {
     @Test
     void bidsGetReceiptsAndOneWithoutFundsIsRefused() {
         assertThat(receipts).hasSize(BIDS).hasOnlyElementsOfType(Fate.Acknowledged.class);
-        assertThat(refusal).isEqualTo(new Fate.Refused(Reason.INSUFFICIENT_FUNDS));
+        assertThat(refusal).isEqualTo(new Fate.Unknown(Reason.INSUFFICIENT_FUNDS));
     }
 
     @Test

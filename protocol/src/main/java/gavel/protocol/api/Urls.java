@@ -39,6 +39,10 @@ public final class Urls {
         return AUCTIONS + "/" + auction;
     }
 
+    public static String inheritedName(String auction) {
+        return "/v1/log/inherited-names/" + auction;
+    }
+
     public static String listing(Digest auction) {
         return auction(auction) + "/listing";
     }

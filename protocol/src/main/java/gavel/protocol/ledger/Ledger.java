@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +144,11 @@ public final class Ledger {
         return succession.predecessor();
     }
 
+    /** Whether an earlier cluster had an auction of this name. A handover before the upgrade passed on none. */
+    public boolean hasInheritedName(String auction) {
+        return succession.hasName(auction);
+    }
+
     /** The id of the cluster that this one handed over to. Its log is then at an end. */
     public Optional<Digest> successor() {
         return succession.successor();
@@ -228,7 +234,7 @@ public final class Ledger {
                 ? Optional.empty()
                 : Optional.of(new Snapshot.Upgrade(upgradedAt, orders.topics(), payouts.keeping()));
         return new Snapshot(
-                Snapshot.version(payouts(), upgrade),
+                Snapshot.version(payouts(), upgrade, succession.names()),
                 height,
                 accounts.all(),
                 unsettled.values().stream().map(Auction::image).toList(),
@@ -237,7 +243,8 @@ public final class Ledger {
                 predecessor(),
                 successor(),
                 payouts(),
-                upgrade);
+                upgrade,
+                succession.names());
     }
 
     /**
@@ -260,6 +267,7 @@ public final class Ledger {
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
         succession.restore(snapshot.predecessor(), snapshot.successor());
+        succession.restoreNames(snapshot.inheritedNames().stream());
         snapshot.ended().forEach(this::record);
         for (Snapshot.OpenAuction open : snapshot.open()) {
             unsettled
@@ -356,6 +364,11 @@ public final class Ledger {
                 order,
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.orders().references().forEach(orders::use);
+                    if (upgradedAt > 0) {
+                        succession.restoreNames(Stream.concat(
+                                last.inheritedNames().stream(),
+                                last.ended().stream().map(Ended::name)));
+                    }
                     payouts.restore(
                             last.payouts().stream()
                                     .filter(payout -> !payout.waits())

@@ -13,8 +13,9 @@ import java.util.stream.IntStream;
 /**
  * A whole ledger at a checkpoint, where no auction is between its close entry and its settlement. It is immutable.
  *
- * @param version 3 if there is an {@code upgrade}. Otherwise its pages end before that, and it is 2 if there are
- *     {@code payouts}, or else 1, whose pages end before that list too
+ * @param version says which is the last part that is not empty, after which its pages end: 4 for {@code inheritedNames},
+ *     3 for {@code upgrade}, 2 for {@code payouts}, or else 1
+ * @param inheritedNames those of the auctions of earlier clusters
  */
 public record Snapshot(
         int version,
@@ -26,7 +27,8 @@ public record Snapshot(
         Optional<Digest> predecessor,
         Optional<Digest> successor,
         List<Payout> payouts,
-        Optional<Upgrade> upgrade) {
+        Optional<Upgrade> upgrade,
+        List<String> inheritedNames) {
     public static final int PAGE_BYTES = 4 << 20;
     private static final int EMPTY_LIST_BYTES = Integer.BYTES;
     private static final int EMPTY_OPTIONAL_BYTES = 1;
@@ -45,13 +47,16 @@ public record Snapshot(
             List<Blind> blinds) {}
 
     public Snapshot {
-        if (version != version(payouts, upgrade)) {
+        if (version != version(payouts, upgrade, inheritedNames)) {
             throw new IllegalArgumentException(
-                    "a snapshot of version " + version + ", not " + version(payouts, upgrade));
+                    "a snapshot of version " + version + ", not " + version(payouts, upgrade, inheritedNames));
         }
     }
 
-    static int version(List<Payout> payouts, Optional<Upgrade> upgrade) {
+    static int version(List<Payout> payouts, Optional<Upgrade> upgrade, List<String> inheritedNames) {
+        if (!inheritedNames.isEmpty()) {
+            return 4;
+        }
         if (upgrade.isPresent()) {
             return 3;
         }
@@ -76,6 +81,8 @@ public record Snapshot(
     }
 
     private static int omittedBytes(int version) {
-        return (version < 2 ? EMPTY_LIST_BYTES : 0) + (version < 3 ? EMPTY_OPTIONAL_BYTES : 0);
+        return (version < 2 ? EMPTY_LIST_BYTES : 0)
+                + (version < 3 ? EMPTY_OPTIONAL_BYTES : 0)
+                + (version < 4 ? EMPTY_LIST_BYTES : 0);
     }
 }

@@ -6,9 +6,12 @@ import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a ledger's accounts came from, and where they went. */
@@ -18,6 +21,7 @@ final class Succession {
 
     private final Cluster cluster;
     private final List<byte[]> pages = new ArrayList<>();
+    private final SequencedSet<String> names = new LinkedHashSet<>();
     private @Nullable Checkpoint arriving;
     private Optional<Digest> predecessor = Optional.empty();
     private Optional<Digest> successor = Optional.empty();
@@ -32,6 +36,24 @@ final class Succession {
 
     Optional<Digest> successor() {
         return successor;
+    }
+
+    /** Whether an earlier cluster had an auction of this name. */
+    boolean hasName(String auction) {
+        return names.contains(auction);
+    }
+
+    List<String> names() {
+        return List.copyOf(names);
+    }
+
+    /** It keeps as many as one cluster can have, the latest last. */
+    void restoreNames(Stream<String> oldestFirst) {
+        names.clear();
+        oldestFirst.forEach(names::addLast);
+        while (names.size() > Ledger.MAX_AUCTIONS) {
+            names.removeFirst();
+        }
     }
 
     boolean awaitsInheritance() {

@@ -30,7 +30,7 @@ final class Replay {
     private record Outcome(
             long atUs, @Nullable Rank rank, @Nullable Reason refusal) {
         static Outcome of(Fate fate, long atUs) {
-            return new Outcome(atUs, fate.rank().orElse(null), fate instanceof Fate.Refused(Reason why) ? why : null);
+            return new Outcome(atUs, fate.rank().orElse(null), fate.against().orElse(null));
         }
     }
 

@@ -54,7 +54,7 @@ final class Postponement {
         changeKeyAndCancel(list(Duration.ofHours(1)));
 
         Listing again = list(BIDDING);
-        requireSame(new Fate.Refused(Reason.UNKNOWN_ACCOUNT), bid(again, oldKey), "the old key in a later auction");
+        requireSame(new Fate.Unknown(Reason.UNKNOWN_ACCOUNT), bid(again, oldKey), "the old key in a later auction");
         requireSame(true, bid(again, newKey).rank().isPresent(), "a receipt for the new key in a later auction");
         Digest auction = again.id(client.cluster());
         client.reader().end(auction).join();
@@ -69,7 +69,7 @@ final class Postponement {
     private void changeKeyAndCancel(Listing listing) {
         Digest auction = listing.id(client.cluster());
         order(new Instruction.ChangeKey(NAME, newKey.verifyingKey()));
-        requireSame(new Fate.Refused(Reason.UNKNOWN_ACCOUNT), bid(listing, newKey), "the new key in a listed auction");
+        requireSame(new Fate.Unknown(Reason.UNKNOWN_ACCOUNT), bid(listing, newKey), "the new key in a listed auction");
         requireSame(true, bid(listing, oldKey).rank().isPresent(), "a receipt for the old key in a listed auction");
         order(new Instruction.Cancel(auction, REASON));
         requireSame(Optional.of(REASON), client.reader().end(auction).join().reason(), "the public reason");
