@@ -1,6 +1,7 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
@@ -130,6 +131,38 @@ class ReturningCopyTest extends Market {
         List<OwnBid> replaced = withBids(
                 bids -> bids.replaceAsPlanned(bids.planReplacing(List.of(lower), false), false, Progress.NONE));
         assertThat(replaced).extracting(OwnBid::describe).containsExactly("acknowledged");
+    }
+
+    @Test
+    void aBidWithNoReceiptIsNotResentBesideTheStandbysLaterOne() throws IOException {
+        open("double");
+        Path standby = copy();
+        weather.withoutReceipts(() -> run("bid place north 190"));
+        ok("bid place north 50 --account %s", standby);
+        assertThat(resend()).isFalse();
+        assertThat(refused("bid place north 190")).contains("old copy");
+        assertThat(unknownTo(standby)).isEmpty();
+        ok("bid place north 190 --force --further");
+    }
+
+    @Test
+    void aChangeThatCannotBeSealedAgainStopsNoOther() throws IOException {
+        open("apart");
+        ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,9000\n"));
+        Path old = copy();
+        ok("bid replace north 60 --deposit 70");
+        ok("bid replace south 100 --deposit 300");
+        ok("bid replace south 100 --deposit 200");
+        ok("bid place south 110 --deposit 9000 --further");
+        Path lower = file("lower", "lot,amount\nsouth,90\nnorth,90\n");
+        weather.withoutQuorum(() -> run("bid replace --file %s --account %s", lower, old));
+        withBids(
+                old,
+                bids -> assertThatThrownBy(() -> bids.resend(Progress.NONE)).hasMessageContaining("deposits come to"));
+        assertThat(unknownTo(folder.resolve(name)))
+                .filteredOn(bid -> bid.state() == OwnBid.State.ACKNOWLEDGED)
+                .extracting(UnknownBid::lot)
+                .containsExactly("north");
     }
 
     @Test

@@ -267,7 +267,9 @@ public final class Bids {
             var _ = refresh(progress);
             return;
         }
-        Courier.Load load = store.locked(() -> Courier.Load.of(store, unfinished(), comparisons.next()));
+        Courier.Load stored = store.locked(() -> Courier.Load.of(store, unfinished(), comparisons.next()));
+        var _ = comparisons.briefly(stored.compared());
+        Courier.Load load = leftovers.withoutDoubles(stored);
         Comparisons.Outcome outcome =
                 courier.deliver(leftovers.withoutOutdated(load, List.of()), () -> false, progress);
         leftovers.overrule(store.locked(store::entries), progress);

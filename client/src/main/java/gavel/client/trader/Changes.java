@@ -68,9 +68,7 @@ record Changes(
         List<Repricing> repricings = prices.stream()
                 .map(Target::bid)
                 .map(change -> new Repricing(
-                        BidName.of(change.slot().toString()),
-                        change.wish().amount(),
-                        change.wish().deposit()))
+                        BidName.of(change.slot().toString()), change.wish().amount(), Optional.of(change.deposit())))
                 .toList();
         var _ = change(List.of(), prices, bids -> afterSending(() -> replacing(bids, repricings, true)), progress);
     }
@@ -221,7 +219,7 @@ record Changes(
     }
 
     /** The trader is told that the command failed, so nothing may finish its replacements unasked. */
-    private void giveUpPrices(List<Sealed> changes, Progress progress) {
+    void giveUpPrices(List<Sealed> changes, Progress progress) {
         withdrawUnwanted(changes, progress);
         var _ = store.locked(() -> {
             changes.stream()

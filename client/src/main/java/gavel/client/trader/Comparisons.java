@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,9 +101,10 @@ final class Comparisons {
 
     /** Waits for one. After the first that was whole it waits only briefly, so that a desk stays usable without a quorum. */
     Outcome briefly(CompletableFuture<Outcome> begun) {
-        if (!wasWhole) {
-            return Futures.join(begun);
-        }
+        return wasWhole ? atMostBriefly(begun) : Futures.join(begun);
+    }
+
+    static Outcome atMostBriefly(CompletableFuture<Outcome> begun) {
         Outcome late = new Outcome(Optional.of(new ClusterException(false, "too few validators answered in time")));
         return Futures.join(begun.copy().completeOnTimeout(late, BRIEF.toMillis(), TimeUnit.MILLISECONDS));
     }
@@ -134,6 +136,9 @@ final class Comparisons {
         Outcome outcome = new Outcome(found.shortfall());
         lookups.receiptsIfAny(store.locked(() -> {
             List<Sealed> added = store.found(named);
+            // The other copy cannot have seen these, so nobody has allowed both. A receipt releases one.
+            List<Sealed> doubles = ended ? List.of() : store.families().unconfirmedBeside(added);
+            store.hold(doubles, true);
             if (outcome.isWhole() && ended) {
                 store.complete();
             } else if (outcome.isWhole()) {
@@ -141,7 +146,7 @@ final class Comparisons {
                         .filter(bid -> !store.mayDouble(bid))
                         .toList());
             }
-            return added;
+            return Stream.concat(added.stream(), doubles.stream()).toList();
         }));
         if (outcome.isWhole()) {
             wasWhole = true;

@@ -86,6 +86,20 @@ final class Families {
         return byLot.getOrDefault(lot, List.of());
     }
 
+    /** This folder's bids that no validator is known to have, on the lots where another copy has placed these. */
+    List<Sealed> unconfirmedBeside(List<Sealed> found) {
+        return found.stream()
+                .filter(entry -> !entry.isWithdrawal())
+                .map(entry -> entry.wish().lot())
+                .distinct()
+                .flatMap(lot -> onLot(lot).stream())
+                .filter(bid -> stands(bid)
+                        && !store.isHeld(bid)
+                        && of(bid).members().stream()
+                                .allMatch(entry -> !store.isFound(entry) && store.isDoubtful(entry)))
+                .toList();
+    }
+
     /** The one family that {@code which} names. */
     Family find(String which) {
         BidName name = BidName.of(which);

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finishes the changes that a folder holds unconfirmed, or gives them up where the trader has since said otherwise from
@@ -32,7 +33,28 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
                 .filter(store::isDoubtful)
                 .toList()));
         Optional<Long> aheadNs = aheadNs();
-        changes.sealAgain(store.locked(() -> givenLast(stuck(stuck), aheadNs)), progress);
+        sealAgain(store.locked(() -> givenLast(stuck(stuck), aheadNs)), progress);
+    }
+
+    /** One that cannot be, as for a lack of funds, is given up and stops no other. It then throws. */
+    private void sealAgain(List<Target> latest, Progress progress) {
+        try {
+            changes.sealAgain(latest, progress);
+        } catch (ClusterException e) {
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            AuctionStage.requireOpen(changes.stage().lastHeard());
+            if (latest.size() == 1) {
+                changes.giveUpPrices(List.of(latest.getFirst().bid()), progress);
+                throw e;
+            }
+            try {
+                sealAgain(latest.subList(0, latest.size() / 2), progress);
+            } finally {
+                sealAgain(latest.subList(latest.size() / 2, latest.size()), progress);
+            }
+        }
     }
 
     /**
@@ -57,6 +79,16 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
         List<Sealed> due =
                 load.due().stream().filter(entry -> !kept.contains(entry)).toList();
         return new Courier.Load(due, load.held(), load.changes(), load.compared());
+    }
+
+    /** The load with those of its bids held back that the comparison, as far as it has come, has shown to be doubles. */
+    Courier.Load withoutDoubles(Courier.Load load) {
+        return store.locked(() -> new Courier.Load(
+                load.due().stream().filter(entry -> !store.isHeld(entry)).toList(),
+                Stream.concat(load.held().stream(), load.due().stream().filter(store::isHeld))
+                        .toList(),
+                load.changes(),
+                load.compared()));
     }
 
     /** A withdrawal never costs money, and a revision that is no higher than its time yields to any later one. */

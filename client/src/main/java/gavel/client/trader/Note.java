@@ -60,7 +60,8 @@ public sealed interface Note {
     record Checked(Digest slot) implements Note {}
 
     /**
-     * A new bid that was stored before a quorum could say whether another copy has placed it. It is not sent until then.
+     * A new bid that was stored before a quorum could say whether another copy has placed it, and is not sent until then. Or one
+     * with no receipt, on whose lot another copy has bid since.
      *
      * @param forced the trader allowed it from an old copy
      */

@@ -59,10 +59,10 @@ record Placements(
         Moment given = trader.given();
         Dispatch.Ready ready =
                 dispatch.store(access -> plan(access, Repeats.match(store, wishes), consent, given), this::decisive);
-        Outcome outcome =
-                courier.deliver(leftovers.withoutOutdated(ready.load(), ready.entries()), () -> false, progress);
         int repeats = (int)
                 ready.steps().stream().filter(Sealing.Repeat.class::isInstance).count();
+        Courier.Load load = repeats > 0 && !ready.load().due().isEmpty() ? withoutDoubles(ready.load()) : ready.load();
+        Outcome outcome = courier.deliver(leftovers.withoutOutdated(load, ready.entries()), () -> false, progress);
         if (repeats > 0 || !ready.load().changes().isEmpty()) {
             leftovers.overrule(ready.entries(), progress);
         }
@@ -70,7 +70,7 @@ record Placements(
             changes.shutOutWithdrawn(ready.entries());
         }
         return store.locked(() -> {
-            long kept = ready.load().held().stream().filter(store::mayDouble).count();
+            long kept = load.held().stream().filter(store::mayDouble).count();
             if (kept > 0) {
                 throw new ClusterException(
                         true,
@@ -84,6 +84,12 @@ record Placements(
                     .toList();
             return new Bids.Placed(bids, repeats, outcome.doubt());
         });
+    }
+
+    /** Another copy may have bid on a lot since this one's first try. A repeat does not wait long to learn of that. */
+    private Courier.Load withoutDoubles(Courier.Load load) {
+        var _ = Comparisons.atMostBriefly(load.compared());
+        return leftovers.withoutDoubles(load);
     }
 
     /** One step for each match. It throws {@link Mistakes}. Hold the lock. */
@@ -123,7 +129,7 @@ record Placements(
         return new Dispatch.Plan(steps, adding, List.of(), guard(matches, consent));
     }
 
-    /** A repeat cannot double a bid, so it is sent at once. But another copy may have changed it. */
+    /** A repeat is stored already, and is sent even without a quorum. But another copy may have changed it. */
     private static Guard guard(List<Repeats.Match> matches, Consent consent) {
         if (matches.stream().noneMatch(Repeats.Match::adds)) {
             return Guard.AFTER_SENDING;

@@ -72,7 +72,7 @@ public final class Replies {
      */
     public record Successor(Optional<Digest> cluster, Optional<CertifiedCheckpoint> proof) {}
 
-    /** @param used whether a cluster before a handover had an auction of the name asked about */
+    /** Whether a cluster before a handover had an auction of the name asked about. */
     public record InheritedName(boolean used) {}
 
     /** How many blocks the log has, counting every one that was committed before the request. */

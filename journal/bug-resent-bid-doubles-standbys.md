@@ -1,0 +1,15 @@
+# A returning copy resent an old bid beside the standby's later one
+
+**Found by** an independent model tester of the desk.
+
+**How it showed.** A bid of 1,900 was stored and got no receipt, and its machine went down. The standby saw no bid, and placed 500 on that lot. The first machine's desk later sent the 1,900, which won.
+
+**Cause.** A bid was checked against other copies' bids only when it was stored.
+
+**Fix.** A comparison that finds another copy's bid holds back this folder's bids on that lot that have no receipt. Resending waits for the comparison, and a repeated command waits a second at most.
+
+**What stays.** A validator that holds the first bid can still deliver it. Nothing names it in the standby, so nothing there can withdraw it. Without an answer to the comparison it is sent too, since it is more likely the only one.
+
+**Cost.** A bid that is sent again waits one round trip longer.
+
+**Test.** `ReturningCopyTest.aBidWithNoReceiptIsNotResentBesideTheStandbysLaterOne`.
