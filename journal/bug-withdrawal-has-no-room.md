@@ -30,7 +30,6 @@ parts, where it was 300,000. With changes, a hundred accounts can take a sixteen
 counted through the old rules, with no cluster. With 8 entries in a batch and a copy of every fifth, only the desk's withdrawals were refused, 4,105 of them, with 29% of the
 shard free. With larger batches or fewer copies all fitted. That agrees with one stall in three runs on a machine whose load varies, though the stalled run itself left no record.
 
-**What has no fix in this memory.** A withdrawal is an entry. A shard that is more than half full cannot take one for every bid,
-and the standard day with seven validators down is such a shard. `RoomTest.everyBidOfAStandardDayCanBeWithdrawnWithSevenValidatorsDown` shows it.
+What a full shard still cannot do is [another bug](bug-every-bid-withdrawn.md).
 
 **Tests.** `ChangesTest`, which fails with any one of the three causes put back, and the four cases on changes in `RoomTest`.

@@ -42,7 +42,8 @@ final class Allotment {
         this.bidders = bidders;
         this.book = book;
         this.room = new Room(Limits.entriesPerOwner(self), rooms);
-        this.changeRoom = new ChangeRoom(Limits.entriesPerOwner(self), rooms);
+        this.changeRoom =
+                new ChangeRoom(Limits.entriesPerOwner(self), self.cluster().quorum(), rooms);
         this.committedCents = committedCents;
         this.uncounted = new UncountedEntries(self.cluster().size());
     }
@@ -120,8 +121,11 @@ final class Allotment {
         if (entry.change(0).isPresent()) {
             // A copy frees nothing, since the book has already counted it, but the first may be in a dead lane.
             boolean mayMatter = freedCents > 0 || book.counts(sound.slot());
+            Book.Funded funded = book.funded(account);
             return takeRoom(account, stake, weight, free)
-                    || (mayMatter && changeRoom.take(account, isWithdrawal, weight, free));
+                    || (mayMatter
+                            && changeRoom.take(
+                                    account, funded.bids(), census().stake(funded), isWithdrawal, weight, free));
         }
         if (entry.depositCents(0) == 0) {
             // It can win nothing that costs money.

@@ -25,6 +25,9 @@ import java.util.TreeSet;
 final class Book {
     record Location(LaneId lane, int batch, int index) {}
 
+    /** An account's bids that came with a deposit, and those deposits, whatever has become of them since. */
+    record Funded(int bids, double cents) {}
+
     /** A change that the cut may leave out. It frees nothing, and holds what it would add. */
     private record Doubt(int account, Digest original, int revision, int slot) implements Comparable<Doubt> {
         private static final Comparator<Doubt> ORDER = Comparator.comparingInt(Doubt::account)
@@ -63,6 +66,8 @@ final class Book {
     private long[] heldCents = new long[0];
     private int[] entryCounts = new int[0];
     private int[] changeCounts = new int[0];
+    private int[] fundedBids = new int[0];
+    private double[] fundedCents = new double[0];
 
     /** @param salt secret from bidders */
     Book(long salt) {
@@ -77,6 +82,10 @@ final class Book {
 
     int entryCount(int account) {
         return account < entryCounts.length ? entryCounts[account] : 0;
+    }
+
+    Funded funded(int account) {
+        return account < fundedBids.length ? new Funded(fundedBids[account], fundedCents[account]) : new Funded(0, 0);
     }
 
     /** How many of the account's changes have been counted. It is empty while one is only held. */
@@ -162,6 +171,8 @@ final class Book {
         }
         long depositCents = highestRevision(account, slot) < 0 ? entries.depositCents(index) : 0;
         if (change == null) {
+            fundedBids[account] += entries.depositCents(index) > 0 ? 1 : 0;
+            fundedCents[account] += (double) entries.depositCents(index);
             setDeposit(number, depositCents);
         } else {
             apply(account, change, number, depositCents);
@@ -189,6 +200,8 @@ final class Book {
             heldCents = Arrays.copyOf(heldCents, 2 * account + 1);
             entryCounts = Arrays.copyOf(entryCounts, heldCents.length);
             changeCounts = Arrays.copyOf(changeCounts, heldCents.length);
+            fundedBids = Arrays.copyOf(fundedBids, heldCents.length);
+            fundedCents = Arrays.copyOf(fundedCents, heldCents.length);
         }
         entryCounts[account]++;
         slots.set(number, ACCOUNT, account);

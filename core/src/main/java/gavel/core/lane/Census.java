@@ -39,6 +39,10 @@ record Census(int accounts, long realDepositCents) {
         return new Census(fundsCents.length, Math.max(1, medianCents / deposits));
     }
 
+    double stake(Book.Funded funded) {
+        return funded.cents() / Math.max(1, funded.bids()) / realDepositCents;
+    }
+
     /**
      * @param heldCents what its {@code entries} in this auction have put down, in any lanes
      * @param withdrawnCents the deposit that this entry withdraws. It stands behind the entry, or the last withdrawals would find no room

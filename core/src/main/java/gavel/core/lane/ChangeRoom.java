@@ -10,9 +10,11 @@ import java.util.List;
  * <ol>
  *   <li>A small part of its account's own. For a withdrawal, also what the account's bids with small deposits have paid
  *       ahead. No other account can use these.
- *   <li>Half of the shared room, as far as the account's bids in these lanes warrant.
- *   <li>The other half, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
+ *   <li>A third of the shared room, as far as the account's bids warrant.
+ *   <li>The rest of it, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
  * </ol>
+ *
+ * The validator that took a bid may be gone, so any quorum together has room for all the account's bids, whoever took them.
  */
 final class ChangeRoom {
     /** Enough to change a few bids that other validators took. */
@@ -21,24 +23,27 @@ final class ChangeRoom {
     /** A quarter of an account's own part, which is all that most accounts use. */
     private static final int PARTS_UNPAID = 2_000;
 
-    /** Six times what the busiest trader of a standard day sends. */
-    private static final double SHARED = 1.0 / 8;
+    /** Enough that every bid can be withdrawn from lanes that are nine twentieths full. */
+    private static final double SHARED = 3.0 / 16;
 
     private final int shared;
+    private final int quorum;
 
     /** Those of all auctions, this one included. */
     private final List<ChangeRoom> all;
 
-    /** By account, as are the next four. */
+    /** By account, as are the next five. */
     private int[] paidFor = new int[0];
 
     private int[] promised = new int[0];
     private int[] ownReplacements = new int[0];
     private int[] ownWithdrawals = new int[0];
-    private int[] sharedTaken = new int[0];
+    private int[] sharedReplacements = new int[0];
+    private int[] sharedWithdrawals = new int[0];
     private int sharedUsed;
 
-    ChangeRoom(int capacity, Rooms rooms) {
+    ChangeRoom(int capacity, int quorum, Rooms rooms) {
+        this.quorum = quorum;
         this.shared = (int) (SHARED * capacity);
         this.all = rooms.forChanges;
         all.add(this);
@@ -66,29 +71,37 @@ final class ChangeRoom {
         if (paysAhead(stake)) {
             paidFor[account] += weight;
         } else {
-            // Its changes may each come alone.
-            promised[account] += Allotment.FIRST_ENTRYS_WEIGHT;
+            promised[account]++;
         }
     }
 
     /**
      * Takes room for one of the account's changes, if it may have more.
      *
+     * @param bids how many it has placed with a deposit, in all validators' lanes
+     * @param stake their average deposit, as a multiple of the least that is real
      * @param free what is left in this validator's lanes
      */
-    boolean take(int account, boolean isWithdrawal, int weight, int free) {
+    boolean take(int account, int bids, double stake, boolean isWithdrawal, int weight, int free) {
         fit(account);
+        // An eighth more is for their batches.
+        int part = Math.ceilDiv(bids + bids / 8, quorum);
+        int paid = Math.max(paidFor[account], paysAhead(stake) ? part : 0);
         int[] own = isWithdrawal ? ownWithdrawals : ownReplacements;
-        if (own[account] < Math.ceilDiv(free, OWN_PARTS) + (isWithdrawal ? paidFor[account] : 0)) {
+        if (own[account] < Math.ceilDiv(free, OWN_PARTS) + (isWithdrawal ? paid : 0)) {
             own[account] += weight;
             return true;
         }
+        int[] taken = isWithdrawal ? sharedWithdrawals : sharedReplacements;
         int used = all.stream().mapToInt(room -> room.sharedUsed).sum();
-        boolean inFirstHalf = used < shared / 2 && sharedTaken[account] < paidFor[account] + promised[account];
-        if (!inFirstHalf && !(isWithdrawal && used < shared && sharedTaken[account] < 2 * promised[account])) {
+        // Each change may come alone.
+        int most = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(paidFor[account] + promised[account], part);
+        int unpaid = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(promised[account], paysAhead(stake) ? 0 : part);
+        boolean inFirstThird = used < shared / 3 && taken[account] < most;
+        if (!inFirstThird && !(isWithdrawal && used < shared && taken[account] < unpaid)) {
             return false;
         }
-        sharedTaken[account] += weight;
+        taken[account] += weight;
         sharedUsed += weight;
         return true;
     }
@@ -103,7 +116,8 @@ final class ChangeRoom {
             promised = Arrays.copyOf(promised, paidFor.length);
             ownReplacements = Arrays.copyOf(ownReplacements, paidFor.length);
             ownWithdrawals = Arrays.copyOf(ownWithdrawals, paidFor.length);
-            sharedTaken = Arrays.copyOf(sharedTaken, paidFor.length);
+            sharedReplacements = Arrays.copyOf(sharedReplacements, paidFor.length);
+            sharedWithdrawals = Arrays.copyOf(sharedWithdrawals, paidFor.length);
         }
     }
 }

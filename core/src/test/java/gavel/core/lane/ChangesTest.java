@@ -48,6 +48,23 @@ class ChangesTest {
     }
 
     @Test
+    void bidsThatAnotherValidatorTookCanBeWithdrawnOneByOneWithNoRoomLeft() {
+        Bench bench = new Bench();
+        Book book = new Book(1);
+        Allotment allotment = new Allotment(bench.self, bench.auction::bidders, book, book::heldCents, new Rooms());
+        List<Entries> bids = Stream.generate(() -> bid(1)).limit(BIDS).toList();
+        bids.forEach(bid -> book.count(slot(bid), 0, bid, 0));
+        int forChangesOnly = Proposer.keptForChanges(bench.self);
+        assertThat(admit(allotment, bid(1), forChangesOnly)).contains(Reason.BUSY);
+
+        // The others of a quorum take the rest.
+        for (Entries bid : bids.subList(0, Math.ceilDiv(BIDS, Batches.CLUSTER.quorum()))) {
+            assertThat(admit(allotment, SEALER.withdrawal(ACCOUNT, 0, Change.first(slot(bid))), forChangesOnly))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void aChangeOfNoBidFindsNoFurtherRoom() {
         Bench bench = small();
         send(bench, bid(2));
@@ -78,9 +95,13 @@ class ChangesTest {
     }
 
     private static Optional<Reason> admit(Allotment allotment, Entries entry) {
+        return admit(allotment, entry, 100_000);
+    }
+
+    private static Optional<Reason> admit(Allotment allotment, Entries entry, int free) {
         EntryQueue.Arrival arrival = new EntryQueue.Arrival(
                 entry, entry.leaf(0), new Suspects.Source(1, 0, false), new Request(1, 1, _ -> {}).seat(0), 0, false);
-        return allotment.admit(new EntryQueue.Sound(arrival, slot(entry), false), 0, 100_000);
+        return allotment.admit(new EntryQueue.Sound(arrival, slot(entry), false), 0, free);
     }
 
     private static Bench small() {

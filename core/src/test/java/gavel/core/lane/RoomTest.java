@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Whole days in the lanes of 21 validators, counted and not sealed. Greedy accounts come first, and take all they can. */
 class RoomTest {
     private static final int VALIDATORS = 21;
+    private static final int QUORUM = 14;
     private static final int CAPACITY = Limits.ENTRIES_PER_SHARD / VALIDATORS;
     private static final int TRADERS = 40_000;
     private static final int GREEDY = 100;
@@ -46,7 +47,7 @@ class RoomTest {
     private final class OwnLanes {
         final Rooms rooms = new Rooms();
         Room room = new Room(CAPACITY, rooms);
-        ChangeRoom changeRoom = new ChangeRoom(CAPACITY, rooms);
+        ChangeRoom changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms);
         int free = CAPACITY - Proposer.SPARE_ROOM;
         int taken;
 
@@ -69,15 +70,20 @@ class RoomTest {
 
         void beginAnotherAuction() {
             room = new Room(CAPACITY, rooms);
-            changeRoom = new ChangeRoom(CAPACITY, rooms);
+            changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms);
         }
 
         boolean change(int account, boolean isWithdrawal) {
+            return change(account, isWithdrawal, 1);
+        }
+
+        boolean change(int account, boolean isWithdrawal, int weight) {
+            int funded = heldCents[account] > 0 ? entries[account] : 0;
             double stake = census.stake(heldCents[account], entries[account], 0);
             int forChanges = free + Proposer.SPARE_ROOM / 2;
-            boolean taken = room.take(account, true, stake, 1, free, census.accounts())
-                    || (forChanges > 0 && changeRoom.take(account, isWithdrawal, 1, forChanges));
-            free -= taken ? 1 : 0;
+            boolean taken = room.take(account, true, stake, weight, free, census.accounts())
+                    || (forChanges > 0 && changeRoom.take(account, funded, stake, isWithdrawal, weight, forChanges));
+            free -= taken ? weight : 0;
             return taken;
         }
     }
@@ -240,6 +246,55 @@ class RoomTest {
         assertThat(changeAllItMay(0, true)).isGreaterThan(entries[0] * 14 / VALIDATORS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 75_000})
+    void norWhenTheValidatorsThatTookThoseBidsAreGone(int bids) {
+        begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
+        while (entries[0] < bids && place(0, 1, 1_000)) {}
+        takeAllThereIs(GREEDY, 1_000 * DEPOSIT_CENTS, 1_000);
+        IntStream.range(TRADERS, TRADERS + GREEDY).forEach(account -> changeAllItMay(account, true));
+        changeAllItMay(0, false);
+        up = up.subList(VALIDATORS - QUORUM, VALIDATORS);
+        assertThat(changeAllItMay(0, true)).isGreaterThan(entries[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, DEPOSIT_CENTS})
+    void aTraderThatHasUsedItsRoomCanLowerItsBidsAndWithdrawThemOneByOneWithSevenGone(long depositCents) {
+        begin(VALIDATORS, STANDARD_BIDS, 1);
+        takeAllThereIs(10, 0, 1_000);
+        while (entries[0] < 30_000 && place(0, depositCents, 1_000)) {}
+        for (OwnLanes lanes : up) {
+            while (lanes.room.take(0, true, 1_000, 1, lanes.free, census.accounts())) {}
+        }
+        for (int bid = 0; bid < entries[0]; bid++) {
+            assertThat(change(0, false, 1)).isTrue();
+        }
+        up = up.subList(VALIDATORS - QUORUM, VALIDATORS);
+        for (int bid = 0; bid < entries[0]; bid++) {
+            assertThat(change(0, true, Allotment.FIRST_ENTRYS_WEIGHT)).isTrue();
+        }
+    }
+
+    /** The day takes nine twentieths of them, and the busiest traders come last. */
+    @ParameterizedTest
+    @CsvSource({"21, 1500000", "14, 1000000"})
+    void everyBidCanBeWithdrawnFromLanesThatAreNearlyHalfFull(int validators, int bids) {
+        begin(validators, bids, 0);
+        assertThat(refusedOf(bids, BIDS_IN_A_BATCH)).isZero();
+        assertThat(leftStanding()).isZero();
+    }
+
+    @Test
+    void aRichHundredThatChangeAllTheyMayStillLeaveEveryAccountItsFirstBids() {
+        begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
+        takeAllThereIs(GREEDY, 1_000 * DEPOSIT_CENTS, 1_000);
+        IntStream.range(TRADERS, TRADERS + GREEDY).forEach(account -> changeAllItMay(account, true));
+        for (int bid = 0; bid < 15 * TRADERS; bid++) {
+            assertThat(place(bid % TRADERS, DEPOSIT_CENTS, BIDS_IN_A_BATCH)).isTrue();
+        }
+    }
+
     @Test
     void aHundredWithSmallDepositsThatChangeAllTheyMayLeaveRoomForAStandardDay() {
         begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
@@ -272,7 +327,7 @@ class RoomTest {
     void everyBidOfAStandardDayCanBeWithdrawnWithSevenValidatorsDown() {
         begin(14, STANDARD_BIDS, 0);
         refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH);
-        assertThat(up.stream().mapToInt(lanes -> lanes.free).sum()).isGreaterThan(STANDARD_BIDS);
+        assertThat(leftStanding()).isZero();
     }
 
     /** Each of nine accounts has the funds for 10,000 bids, so the median says nothing against any of them. */
@@ -328,6 +383,26 @@ class RoomTest {
             busyAnswers++;
         }
         return false;
+    }
+
+    private boolean change(int account, boolean isWithdrawal, int weight) {
+        for (int tried = 0; tried < up.size(); tried++) {
+            if (up.get((CONNECTIONS * account + tried) % up.size()).change(account, isWithdrawal, weight)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Once every trader has tried to withdraw all its bids. */
+    private int leftStanding() {
+        int standing = 0;
+        for (int trader = TRADERS - 1; trader >= 0; trader--) {
+            for (int bid = 0; bid < entries[trader]; bid++) {
+                standing += change(trader, true, random.nextInt(BIDS_IN_A_BATCH) == 0 ? 2 : 1) ? 0 : 1;
+            }
+        }
+        return standing;
     }
 
     private int changeAllItMay(int account, boolean isWithdrawal) {

@@ -1,0 +1,19 @@
+# An account can pass its 200,000 entries (open)
+
+**Found by** the model that wrote the limit.
+
+**How it shows.** An account sends to all validators at once, and one of them is slow to count the others' batches. That one takes its part, a 21st, after the rest have filled the limit.
+No bid is lost or miscounted, and the entries come out of the account's room like any others, so memory stays bounded.
+
+**Why it has no fix.** A validator that has counted nothing cannot tell an account that has sent nothing from one that has filled its limit elsewhere. Whatever it takes from the first, it takes from the second.
+
+| remedy | why not |
+| --- | --- |
+| a fixed part for each validator | With seven down, valid bids would be refused from 133,000 on |
+| take little until the count is fresh | The count lags most in the rush, so that is when the busiest traders would miss the close. To pass by under 21, a validator could take 20 of an account's entries for each round of counting |
+| count entries before their signatures are checked | A liar could put a rival's key on junk, and shut that account out |
+| leave the surplus out at the tally | Those bids have receipts |
+
+Each trades a limit that is passed for a valid bid that is lost, which is worse.
+
+**Test.** `UncountedEntriesTest.aValidatorThatHasCountedNothingAddsNothingToAnAccountThatTheOthersHaveFilled` is expected to fail.
