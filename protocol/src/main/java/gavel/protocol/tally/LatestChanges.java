@@ -13,9 +13,9 @@ final class LatestChanges {
     /** Open addressing, and at most half full. A cell is a change's number plus one, or 0 if it is free. */
     private final int[] cells;
 
-    LatestChanges(Register register) {
+    LatestChanges(Register register, int most) {
         this.register = register;
-        this.cells = new int[2 * register.changeCount() + 1];
+        this.cells = new int[2 * most + 1];
     }
 
     /** Of the changes by this one's key that name the same slot. It is {@link SlotTable#ABSENT} if none stands. */
@@ -23,13 +23,20 @@ final class LatestChanges {
         return cells[probe(change)] - 1;
     }
 
+    /** The same of this key's changes that name this slot. */
+    int naming(int key, Digest original) {
+        return cells[probe(key, original)] - 1;
+    }
+
     void put(int change) {
         cells[probe(change)] = change + 1;
     }
 
     private int probe(int change) {
-        int key = register.key(change);
-        Digest original = register.change(change).original();
+        return probe(register.key(change), register.change(change).original());
+    }
+
+    private int probe(int key, Digest original) {
         int at = Math.floorMod(SlotTable.hash(original, register.salt() + key), cells.length);
         while (cells[at] != 0
                 && !(register.key(cells[at] - 1) == key

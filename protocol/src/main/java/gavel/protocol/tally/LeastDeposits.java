@@ -1,11 +1,8 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.bid.Change;
-import gavel.wire.Digest;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import gavel.protocol.bid.SlotTable;
+import java.util.Arrays;
 
 /**
  * What each of one account's slots takes in the walk: its own deposit, or what a later change that overrides it takes, if
@@ -13,46 +10,81 @@ import java.util.TreeMap;
  *
  * <p>The change finds exactly its own amount freed, so it is funded. A slot that stands at the end has therefore taken its
  * whole deposit.
+ *
+ * <p>Liars can fill their lanes with one account's changes, so it keeps no object for each.
  */
 final class LeastDeposits {
-    /** Below every change's. */
-    private static final int ORIGINAL = -1;
+    private static final int REVISIONS = Change.MAX_REVISION + 1;
 
-    private LeastDeposits() {}
+    /** In the order of their numbers. */
+    private final int[] slots;
 
-    /** The cents of those slots that take less than their deposit. */
-    static Map<Integer, Long> of(Register register, int[] inRankOrder) {
-        Map<Integer, Long> lowered = new HashMap<>();
-        // By the slot that they name. Each has the least that is taken from a revision up, so its values rise with its
-        // keys.
-        Map<Digest, NavigableMap<Integer, Long>> later = new HashMap<>();
+    private final long[] takenCents;
+
+    /** Each change's group and revision, in order. A group has the changes that name one slot, and goes by one of them. */
+    private final long[] places;
+
+    /** A tree of minima over the places, with its leaves in the second half. It has the changes that have been visited. */
+    private final long[] least;
+
+    /** @param inRankOrder all of one key */
+    LeastDeposits(Register register, int[] inRankOrder) {
+        int[] changes = Arrays.stream(inRankOrder).filter(register::isChange).toArray();
+        LatestChanges groups = new LatestChanges(register, changes.length);
+        Arrays.stream(changes).forEach(groups::put);
+        this.slots = Arrays.stream(inRankOrder).sorted().toArray();
+        this.takenCents = new long[slots.length];
+        this.places = Arrays.stream(changes)
+                .mapToLong(
+                        slot -> place(groups.beside(slot), register.change(slot).revision()))
+                .sorted()
+                .toArray();
+        this.least = new long[2 * places.length];
+        Arrays.fill(least, Long.MAX_VALUE);
         for (int i = inRankOrder.length - 1; i >= 0; i--) {
             int slot = inRankOrder[i];
-            long cents = least(register.depositCents(slot), later, register.slot(slot), ORIGINAL);
+            long cents = register.depositCents(slot);
+            int naming = groups.naming(register.key(slot), register.slot(slot));
+            if (naming != SlotTable.ABSENT) {
+                cents = Math.min(cents, leastFrom(naming, 0));
+            }
             if (register.isChange(slot)) {
-                Change change = register.change(slot);
-                cents = least(cents, later, change.original(), change.revision());
-                add(later.computeIfAbsent(change.original(), _ -> new TreeMap<>()), change.revision(), cents);
+                int group = groups.beside(slot);
+                int revision = register.change(slot).revision();
+                cents = Math.min(cents, leastFrom(group, revision + 1));
+                for (int at = leaf(group, revision); at > 0; at /= 2) {
+                    least[at] = Math.min(least[at], cents);
+                }
             }
-            if (cents < register.depositCents(slot)) {
-                lowered.put(slot, cents);
-            }
+            takenCents[Arrays.binarySearch(slots, slot)] = cents;
         }
-        return lowered;
     }
 
-    private static long least(long cents, Map<Digest, NavigableMap<Integer, Long>> later, Digest named, int above) {
-        NavigableMap<Integer, Long> changes = later.get(named);
-        Map.Entry<Integer, Long> next = changes == null ? null : changes.higherEntry(above);
-        return next == null ? cents : Math.min(cents, next.getValue());
+    long takenCents(int slot) {
+        return takenCents[Arrays.binarySearch(slots, slot)];
     }
 
-    private static void add(NavigableMap<Integer, Long> changes, int revision, long cents) {
-        long least = changes.merge(revision, cents, Math::min);
-        for (var lower = changes.lowerEntry(revision);
-                lower != null && lower.getValue() >= least;
-                lower = changes.lowerEntry(revision)) {
-            changes.remove(lower.getKey());
+    private static long place(int group, int revision) {
+        return (long) group * REVISIONS + revision;
+    }
+
+    /** Of the first place from this one on. Equal places all give the same one of them, which is as good. */
+    private int leaf(int group, int revision) {
+        int at = Arrays.binarySearch(places, place(group, revision));
+        return places.length + (at < 0 ? -at - 1 : at);
+    }
+
+    /** The least that a visited change of the group takes, from this revision up. */
+    private long leastFrom(int group, int revision) {
+        long cents = Long.MAX_VALUE;
+        for (int from = leaf(group, revision), to = leaf(group, REVISIONS); from < to; from /= 2, to /= 2) {
+            if (from % 2 == 1) {
+                cents = Math.min(cents, least[from++]);
+            }
+            if (to % 2 == 1) {
+                cents = Math.min(cents, least[--to]);
+            }
         }
+        return cents;
     }
 }

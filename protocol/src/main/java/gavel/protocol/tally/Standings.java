@@ -7,8 +7,8 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's cut with every rule applied that needs no amount. A slot goes by its number in the {@link Register}.
@@ -104,12 +104,12 @@ public final class Standings {
 
         private final BitSet judgedKeys = new BitSet();
 
-        private final LatestChanges latest = new LatestChanges(register);
+        private final LatestChanges latest = new LatestChanges(register, register.changeCount());
         private final BitSet changes = new BitSet();
         private final BitSet withdrawn = new BitSet();
 
-        /** What the slots of the key that is being judged take, where that is less than their deposits. */
-        private Map<Integer, Long> lowered = Map.of();
+        /** What the slots of the key that is being judged take, if that can be less than their deposits. */
+        private @Nullable LeastDeposits lowered;
 
         /** Judges all of a key's slots, unless it is that of an account whose funds cover them. */
         void open(int key) {
@@ -124,9 +124,9 @@ public final class Standings {
             if (register.totalDepositsCents(key) > leftCents[key]) {
                 judgedKeys.set(key);
                 int[] slots = inRankOrder(register.slotsOfKey(key));
-                lowered = takesLeast ? LeastDeposits.of(register, slots) : Map.of();
+                lowered = takesLeast ? new LeastDeposits(register, slots) : null;
                 judge(slots);
-                lowered = Map.of();
+                lowered = null;
             }
         }
 
@@ -161,8 +161,7 @@ public final class Standings {
         }
 
         private long takenCents(int slot) {
-            Long cents = lowered.get(slot);
-            return cents == null ? register.depositCents(slot) : cents;
+            return lowered == null ? register.depositCents(slot) : lowered.takenCents(slot);
         }
 
         private Standing judgeChange(int slot) {

@@ -40,6 +40,13 @@ class RegisterSizeTest {
     }
 
     @Test
+    void norWhileTheFundsOfAnOverdrawnAccountAreJudged() {
+        Register register = register(1, Stream.generate(() -> entry(0, 0, true)).limit(ENTRIES));
+        assertThat(objectsIn(new LeastDeposits(register, register.slotsOfKey(0))))
+                .isLessThan(ENTRIES / 10);
+    }
+
+    @Test
     void norHasAKeyThatALiarMadeUp() {
         Register register = register(1, IntStream.range(0, ENTRIES).mapToObj(account -> entry(account, 0, false)));
         assertThat(objectsIn(register)).isLessThan(ENTRIES / 10);
