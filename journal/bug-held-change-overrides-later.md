@@ -21,6 +21,9 @@ An old copy's replacement is sent before it is compared, and now outranks the ot
 successor. Therefore a new bid on a lot is followed by a withdrawal with the highest revision of each withdrawn bid there. Where that is missing, the old copy
 withdraws again as soon as it has compared.
 
+The first version let a change that was given again keep its stored bytes, and so its first revision. An independent model tester had a standby's change from in between override it.
+A change with no receipt is now sealed anew when it is asked for again. A replacement's receipt is looked up first, for a second at most, so that one which did arrive keeps its rank.
+
 **What lost.**
 
 | option | why not |

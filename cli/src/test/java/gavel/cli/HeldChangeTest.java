@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
@@ -68,6 +69,25 @@ class HeldChangeTest extends Market {
     }
 
     @Test
+    void aWithdrawalThatIsGivenAgainOutranksWhatTheStandbySealedInBetween() throws IOException {
+        Path standby = standby("again");
+        weather.withoutReceipts(() ->
+                given(LONG_AGO, bids -> bids.withdraw(List.of(BidName.of("north")), Progress.NONE)));
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        ok("bid withdraw north");
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void butAReplacementThatHasAReceiptKeepsItsRank() throws IOException {
+        standby("ranked");
+        OwnBid first = given(LONG_AGO, bids -> replace(bids, 90));
+        loseTheLastAnswer();
+        assertThat(withBids(bids -> replace(bids, 90)).slot()).isEqualTo(first.slot());
+    }
+
+    @Test
     void aCommandThatWasHeldUpDoesNotSealItselfAgainOverALaterChange() throws IOException {
         Path standby = standby("frozen");
         ok("bid withdraw north --account %s", standby);
@@ -127,9 +147,12 @@ class HeldChangeTest extends Market {
     }
 
     private <T> T given(Duration ago, Function<Bids, T> work) {
+        return given(folder.resolve(name), ago, work);
+    }
+
+    private <T> T given(Path copy, Duration ago, Function<Bids, T> work) {
         InstantSource then = InstantSource.fixed(Instant.now().minus(ago));
-        return withCluster(client ->
-                work.apply(new Trader(client, AccountFolder.open(folder.resolve(name)), then).bids(auction())));
+        return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(copy), then).bids(auction())));
     }
 
     private static OwnBid replace(Bids bids, int euros) {

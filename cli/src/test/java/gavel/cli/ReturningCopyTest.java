@@ -141,6 +141,9 @@ class ReturningCopyTest extends Market {
         ok("bid place north 50 --account %s", standby);
         assertThat(resend()).isFalse();
         assertThat(refused("bid place north 190")).contains("old copy");
+        assertThat(refused(
+                        "bid replace %s 180", withBids(Bids::stored).getFirst().slot()))
+                .contains("held back");
         assertThat(unknownTo(standby)).isEmpty();
         ok("bid place north 190 --force --further");
     }

@@ -294,8 +294,15 @@ public final class BidStore {
         bids.forEach(bid -> add(new Held(bid.slot(), forced)));
     }
 
+    /** What a bid has replaced goes too, or else its later replacements would be held again. */
     void release(List<Sealed> bids) {
-        bids.stream().filter(this::isHeld).forEach(bid -> add(new Resent(bid.slot())));
+        bids.stream()
+                .filter(this::isHeld)
+                .flatMap(bid -> families().of(bid).members().stream())
+                .distinct()
+                .filter(this::isHeld)
+                .toList()
+                .forEach(bid -> add(new Resent(bid.slot())));
     }
 
     /** Confirms and returns those with a receipt that nothing is in the way of. A whole comparison must have followed them. */

@@ -101,7 +101,7 @@ public final class Bids {
         Dispatch dispatch =
                 new Dispatch(trader, accesses, comparisons, store, new Sealing(bidding.sealer(), auction.id(), shard));
         Revisions revisions = views.revisions();
-        this.changes = new Changes(trader, stage, store, finder, revisions, dispatch, courier);
+        this.changes = new Changes(trader, stage, store, finder, revisions, dispatch, courier, lookups);
         this.leftovers = new Leftovers(trader, store, revisions, changes, lookups);
         this.placements = new Placements(trader, store, dispatch, courier, changes, leftovers, views);
         this.postponement = new Postponement(trader, stage, accesses, comparisons, views);

@@ -33,7 +33,8 @@ record Changes(
         BidFinder finder,
         Revisions revisions,
         Dispatch dispatch,
-        Courier courier) {
+        Courier courier,
+        Lookups lookups) {
     /** @param changes one for each bid, whatever came of it, and the step behind each */
     record Made(List<Sealed> changes, List<Step> steps, Outcome comparison) {
         boolean isOvertaken(int position) {
@@ -43,11 +44,32 @@ record Changes(
 
     Made replace(List<Repricing> repricings, boolean force, Progress progress) {
         List<BidName> names = repricings.stream().map(Repricing::bid).toList();
-        return change(names, find(names, Family::isWithdrawn), bids -> replacing(bids, repricings, force), progress);
+        List<Target> found = find(names, Family::isWithdrawn);
+        List<Target> asked = hasNoRankToLose(found, repricings) ? renewing(found) : found;
+        return change(names, asked, bids -> replacing(bids, repricings, force), progress);
+    }
+
+    /** Asks for the receipts of the stale replacements that these repeat, and says whether that was answered at once. */
+    private boolean hasNoRankToLose(List<Target> bids, List<Repricing> repricings) {
+        List<Sealed> stale = store.locked(() -> IntStream.range(0, bids.size())
+                .filter(i -> store.isOwnBid(bids.get(i).bid())
+                        && bids.get(i)
+                                .bid()
+                                .wish()
+                                .amount()
+                                .equals(repricings.get(i).amount())
+                        && revisions.isStale(bids.get(i).bid(), bids.get(i).given()))
+                .mapToObj(i -> bids.get(i).bid())
+                .toList());
+        return !stale.isEmpty() && lookups.receiptsSoon(stale);
+    }
+
+    private static List<Target> renewing(List<Target> bids) {
+        return bids.stream().map(Target::renewing).toList();
     }
 
     Made withdraw(List<BidName> names, Progress progress) {
-        return change(names, find(names, _ -> false), this::withdrawing, progress);
+        return change(names, renewing(find(names, _ -> false)), this::withdrawing, progress);
     }
 
     /** The instruction dates from this call, however long it then waits for the cluster. */

@@ -10,8 +10,10 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -19,6 +21,7 @@ import java.util.stream.Gatherers;
 /** Asks the cluster what a store does not know, and stores the answers. It sends no entry. Hold no lock. */
 record Lookups(Trader trader, Digest auction, int shard, BidStore store, Bidding bidding) {
     private static final int ASKED_TOGETHER = 4096;
+    private static final Duration BRIEF = Duration.ofSeconds(1);
 
     /** Asks for the receipts of entries in doubt, or after settlement for every entry's row. */
     void fates(AuctionInfo now, Progress progress) {
@@ -41,6 +44,17 @@ record Lookups(Trader trader, Digest auction, int shard, BidStore store, Bidding
         } catch (ClusterException _) {
             // The next refresh asks again.
         }
+    }
+
+    /** The same for what must not wait long. It says whether all were answered. */
+    boolean receiptsSoon(List<Sealed> entries) {
+        List<Fate> fates = Futures.join(bidding.lookUp(Courier.bytes(entries))
+                .completeOnTimeout(List.of(), BRIEF.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> List.of()));
+        if (!fates.isEmpty()) {
+            store.note(entries, fates);
+        }
+        return !fates.isEmpty();
     }
 
     void receipts(List<Sealed> entries, Progress progress) {

@@ -16,10 +16,22 @@ record Revisions(BidStore store, long closeNs) {
     /** How many changes in a row a client that counts is taken to lose at most. */
     private static final int MOST_UNSEEN = 16;
 
-    /** @param given when the trader asked for the change */
-    record Target(Sealed bid, Moment given) {
+    /**
+     * @param given when the trader asked for the change
+     * @param renews whether the same change, if it is stored from an earlier time and has no receipt, is sealed anew. Another
+     *     copy may have made one in between
+     */
+    record Target(Sealed bid, Moment given, boolean renews) {
+        Target(Sealed bid, Moment given) {
+            this(bid, given, false);
+        }
+
         Target or(Optional<Long> presentAheadNs) {
-            return new Target(bid, given.or(presentAheadNs));
+            return new Target(bid, given.or(presentAheadNs), renews);
+        }
+
+        Target renewing() {
+            return new Target(bid, given, true);
         }
     }
 
@@ -49,11 +61,17 @@ record Revisions(BidStore store, long closeNs) {
                 steps.add(new Sealing.Overtaken(later.get()));
             } else if (family.isWithdrawn() || Family.isLastPossible(last) || wouldDouble(old)) {
                 mistakes.add(repricing.bid().mistake("the bid is withdrawn: place a new one, with another reference"));
+            } else if (store.mayDouble(old)) {
+                mistakes.add(
+                        repricing
+                                .bid()
+                                .mistake(
+                                        "the bid is held back, since another copy of the folder may have placed one on its lot: withdraw it"));
             } else if (isOutdated(family, repricing)) {
                 mistakes.add(
                         "the bid on " + old.wish().lot() + " has been changed since the preview: preview it again");
             } else if (store.isOwnBid(last)
-                    && isRepeatable(last)
+                    && isRepeatable(last, bids.get(i))
                     && last.wish().amount().equals(repricing.amount())
                     && last.deposit().equals(repricing.deposit().orElse(old.deposit()))) {
                 steps.add(new Sealing.Repeat(last));
@@ -89,8 +107,15 @@ record Revisions(BidStore store, long closeNs) {
     }
 
     /** Nothing sends one that was given up, so asking for the same again is a new change. */
-    private boolean isRepeatable(Sealed last) {
-        return store.families().of(last).prevails(last) && !store.isGivenUp(last);
+    private boolean isRepeatable(Sealed last, Target target) {
+        return store.families().of(last).prevails(last)
+                && !store.isGivenUp(last)
+                && !(target.renews() && isStale(last, target.given()));
+    }
+
+    /** Whether it is a change with no receipt, and a revision too low for that moment. */
+    boolean isStale(Sealed entry, Moment given) {
+        return entry.original().isPresent() && store.isDoubtful(entry) && entry.revision() < revisionAt(given);
     }
 
     /** Whether the folder has made another change than this one since its preview. */
@@ -115,7 +140,7 @@ record Revisions(BidStore store, long closeNs) {
         if (later.isPresent()) {
             return new Sealing.Overtaken(later.get());
         }
-        return isWithdrawal(family.last()) && isRepeatable(family.last())
+        return isWithdrawal(family.last()) && isRepeatable(family.last(), target)
                 ? new Sealing.Repeat(family.last())
                 : new Sealing.Withdrawal(family.latestBid(), next(family, target.given()));
     }
