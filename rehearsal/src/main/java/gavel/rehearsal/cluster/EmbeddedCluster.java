@@ -43,6 +43,9 @@ public final class EmbeddedCluster implements AutoCloseable {
         for (NodeConfig config : holdCeremony(folder)) {
             nodes.add(Node.start(config, wrap, (_, _) -> true, sockets, requests));
         }
+        while (!nodes.stream().allMatch(node -> node.health().ready())) {
+            Thread.sleep(10);
+        }
     }
 
     /** Holds a one-shard cluster's ceremony on threads of this JVM, and returns the configs, validator 1's first. */
