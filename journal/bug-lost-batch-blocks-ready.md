@@ -11,8 +11,7 @@ The promise stays, so that no rival gets a vote. Promises that found no room, as
 
 **Considered and dropped.** A timeout is unsound. An empty answer to a fetch does not show that its sender knew of the boot. Leaving unheld promises out of a memory would not stop a liar.
 
-**Still open.** A liar can give three rivals to three groups of honest peers. Any of them may have a certificate, none can be written off, and a process keeps two.
-Keeping all would let a liar fill a starting process with what 13 peers have room for. `InheritanceTest.aThirdRivalThatHonestPeersHoldDoesNotKeepItUnready` is expected to fail.
+[Three rivals that honest peers hold](bug-three-rivals.md) were mended later.
 
 **Cost.** A few small messages after a start during bidding.
 

@@ -3,6 +3,8 @@ package gavel.core.lane;
 import gavel.core.Host;
 import gavel.core.Self;
 import gavel.core.message.LaneMessage;
+import gavel.protocol.lane.StoredBatch;
+import java.util.List;
 
 /** Serves stored batches to peers that missed them, of any auction, and during this process's own recovery too. */
 public final class BatchServer {
@@ -23,10 +25,14 @@ public final class BatchServer {
         }
         jobs[sender]++;
         LaneStore disk = new LaneStore(self.store(), fetch.auction());
-        self.host()
-                .work(Host.Priority.NORMAL, () -> disk.descend(fetch.batch(), fetch.lowest(), REPLY_BYTES), batches -> {
-                    jobs[sender]--;
-                    self.send(sender, new LaneMessage.Batches(fetch.auction(), fetch.batch(), batches));
-                });
+        self.host().work(Host.Priority.NORMAL, () -> read(disk, fetch), batches -> {
+            jobs[sender]--;
+            self.send(sender, new LaneMessage.Batches(fetch.auction(), fetch.batch(), batches));
+        });
+    }
+
+    private static List<StoredBatch> read(LaneStore disk, LaneMessage.Fetch fetch) {
+        List<StoredBatch> batches = disk.descend(fetch.batch(), fetch.lowest(), REPLY_BYTES);
+        return batches.isEmpty() ? disk.spare(fetch.batch()).stream().toList() : batches;
     }
 }

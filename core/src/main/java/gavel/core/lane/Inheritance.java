@@ -8,11 +8,14 @@ import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
+import gavel.protocol.lane.Stamps;
 import gavel.protocol.quorum.Checks;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -23,6 +26,26 @@ public final class Inheritance {
     /** All that one process may have voted for or acked in one auction's lanes. */
     public record Memory(CertificateBundle certificates, List<Claim> claims, List<Promise> promises, long ackedNs) {}
 
+    /** How many owed batches, from the first on, the peers are asked about at a time. */
+    public static final int DOUBTS_AT_ONCE = 256;
+
+    /** How long the peers have to show that a batch is not owed, so that liars cannot plant spare ones on their word. */
+    private static final long DOUBT_NS = Duration.ofSeconds(2).toNanos();
+
+    /** A batch above the tips that this validator may have voted for. */
+    private static final class Debt {
+        final Promise promise;
+
+        /** The peers that have said that they lack it. */
+        final BitSet lackedBy = new BitSet();
+
+        OptionalLong doubtedNs = OptionalLong.empty();
+
+        Debt(Promise promise) {
+            this.promise = promise;
+        }
+    }
+
     /** So many take no more bytes than it may. */
     private static final int PROMISES_PER_CERTIFICATE = 32;
 
@@ -31,10 +54,10 @@ public final class Inheritance {
     private final Repair repair;
     private final Map<LaneId, Integer> owed = new TreeMap<>();
 
-    /** The batches above the tips that it may have voted for, each with the peers that have said that they lack it. */
-    private final Map<BatchId, BitSet> owedInFlight = new LinkedHashMap<>();
+    private final Map<BatchId, Debt> owedInFlight = new LinkedHashMap<>();
 
-    private boolean overflowed;
+    /** The claims that it had no room for. */
+    private final Map<LaneId, Stamps<Claim>> unkept = new TreeMap<>();
 
     Inheritance(Self self, Replica replica, Repair repair) {
         this.self = self;
@@ -53,7 +76,10 @@ public final class Inheritance {
                         .flatMap(lane -> lane.certificatesReliedOn().stream())
                         .toList()),
                 lanes.stream().flatMap(lane -> lane.claims().stream()).toList(),
-                lanes.stream().flatMap(lane -> lane.promises().stream()).toList(),
+                Stream.concat(
+                                lanes.stream().flatMap(lane -> lane.promises().stream()),
+                                replica.spares().promises(firstOwner, lastOwner))
+                        .toList(),
                 replica.ackedNs());
     }
 
@@ -64,6 +90,7 @@ public final class Inheritance {
     public int lastOwnerInOneMessage(int firstOwner) {
         int left = PROMISES_PER_CERTIFICATE * self.host().threshold(Threshold.CERTIFICATES_IN_A_MESSAGE);
         for (int owner = firstOwner; owner <= self.cluster().size(); owner++) {
+            left -= replica.spares().count(owner);
             for (Lane lane : replica.lanesOf(owner)) {
                 left -= PROMISES_PER_CERTIFICATE * lane.certificatesReliedOn().size()
                         + lane.promises().size();
@@ -86,6 +113,10 @@ public final class Inheritance {
             owed.put(lane.id(), lane.height());
             lane.promises().forEach(this::oweInFlight);
         }
+        replica.spares()
+                .forget(batch -> replica.find(batch.lane())
+                        .filter(lane -> lane.held() >= batch.number())
+                        .isPresent());
         replica.save();
         repair.fetchAll();
     }
@@ -98,18 +129,35 @@ public final class Inheritance {
 
     /**
      * The same for the inherited votes in flight, whose certificates liars may be holding back. A liar can give honest
-     * peers more rival batches than one process has room for, and so keep this false until the cut: no progress may
+     * peers more claims than one process has room for, and so keep this false until the cut: no progress may
      * depend on it.
      */
     public boolean holdsVotesInFlight() {
         boolean holdsTheCut = replica.isCut() && replica.lanes().stream().allMatch(lane -> lane.held() >= lane.goal());
-        return (!overflowed || holdsTheCut) && owedInFlight.keySet().stream().allMatch(this::holdsAllThatMayCount);
+        return (holdsTheCut || areUnkeptClaimsRecorded())
+                && owedInFlight.keySet().stream().allMatch(this::holdsAllThatMayCount);
+    }
+
+    /** Keeps as spares the owed batches that the lanes will not fetch. Call it whenever the peers are asked about them. */
+    public void fetchWhatStaysOwed() {
+        long nowNs = self.host().monotonicNs();
+        List<Debt> doubted = owedInFlight.values().stream()
+                .filter(debt -> !holdsAllThatMayCount(debt.promise.batch()))
+                .limit(DOUBTS_AT_ONCE)
+                .toList();
+        doubted.forEach(debt -> debt.doubtedNs = OptionalLong.of(debt.doubtedNs.orElse(nowNs)));
+        replica.spares()
+                .seekOnly(doubted.stream()
+                        .filter(debt -> nowNs - debt.doubtedNs.orElseThrow() >= DOUBT_NS)
+                        .map(debt -> debt.promise)
+                        .filter(promise -> hasNoPlace(promise.batch()))
+                        .toList());
     }
 
     /** The votes in flight that are still owed, less those whose batches this peer has said that it lacks. */
     public Stream<BatchId> mayBeHeldBy(int peer) {
         return owedInFlight.entrySet().stream()
-                .filter(debt -> !debt.getValue().get(peer) && !holdsAllThatMayCount(debt.getKey()))
+                .filter(debt -> !debt.getValue().lackedBy.get(peer) && !holdsAllThatMayCount(debt.getKey()))
                 .map(Map.Entry::getKey);
     }
 
@@ -119,10 +167,10 @@ public final class Inheritance {
      */
     public void notHeldBy(int peer, List<BatchId> batches) {
         for (BatchId batch : batches) {
-            BitSet lackedBy = owedInFlight.get(batch);
-            if (lackedBy != null && peer != self.validator()) {
-                lackedBy.set(peer);
-                if (lackedBy.cardinality() >= self.cluster().quorum() - 1) {
+            Debt debt = owedInFlight.get(batch);
+            if (debt != null && peer != self.validator()) {
+                debt.lackedBy.set(peer);
+                if (debt.lackedBy.cardinality() >= self.cluster().quorum() - 1) {
                     owedInFlight.remove(batch);
                 }
             }
@@ -158,7 +206,7 @@ public final class Inheritance {
     }
 
     private void oweInFlight(Promise promise) {
-        owedInFlight.putIfAbsent(promise.batch(), new BitSet());
+        owedInFlight.computeIfAbsent(promise.batch(), _ -> new Debt(promise));
     }
 
     /** Whether the batch is held, or else whatever has been certified in its place, or the cut leaves that place out. */
@@ -167,16 +215,37 @@ public final class Inheritance {
                 .map(lane -> lane.held() >= Math.min(batch.number(), lane.goal())
                         && (replica.isCut()
                                 || batch.number() <= lane.height()
-                                || (lane.promised(batch) && !lane.misses(batch))))
-                .orElse(replica.isCut());
+                                || isLoose(lane, batch)
+                                || replica.spares().has(batch)))
+                .orElse(replica.isCut() || replica.spares().has(batch));
+    }
+
+    private boolean hasNoPlace(BatchId batch) {
+        return !replica.isCut()
+                && !replica.spares().has(batch)
+                && replica.find(batch.lane())
+                        .map(lane -> batch.number() > lane.height()
+                                && !isLoose(lane, batch)
+                                && !replica.wanted(lane).contains(batch))
+                        .orElse(true);
+    }
+
+    private static boolean isLoose(Lane lane, BatchId batch) {
+        return lane.promised(batch) && !lane.misses(batch);
+    }
+
+    private boolean areUnkeptClaimsRecorded() {
+        unkept.forEach((lane, claims) -> claims.removeIf(replica.lane(lane).recorded()::reaches));
+        return unkept.values().stream().allMatch(claims -> claims.all().isEmpty());
     }
 
     private void inherit(Claim claim) {
         if (replica.backs(claim)) {
             if (replica.claimsOn(claim.lane().owner()) < Limits.INHERITED_CLAIMS_PER_OWNER) {
                 replica.claim(claim);
-            } else {
-                overflowed = true;
+            } else if (replica.lane(claim.lane()).claims().stream()
+                    .noneMatch(kept -> kept.number() >= claim.number() && kept.stampNs() <= claim.stampNs())) {
+                unkept.computeIfAbsent(claim.lane(), _ -> new Stamps<>()).add(claim);
             }
         }
     }

@@ -44,6 +44,11 @@ public record LaneStore(Store store, Digest auction) {
 
     public record Findings(List<WellSigned> lanes) {}
 
+    /** One of the {@link SpareBatches}, and the room that it takes. */
+    public record Spare(Promise promise, int weight) {}
+
+    private static final Table<Spare> SPARES = new Table<>("spare", Spare.class);
+    private static final Table<StoredBatch> SPARE_BATCHES = new Table<>("spare-batch", StoredBatch.class);
     private static final Table<Findings> FINDINGS = new Table<>("well-signed", Findings.class);
     private static final Table<Batch> BATCHES = new Table<>("batch-2", Batch.class);
     private static final Table<Page> PAGES = new Table<>("certificates", Page.class);
@@ -61,6 +66,11 @@ public record LaneStore(Store store, Digest auction) {
     public Optional<StoredBatch> batch(BatchId id) {
         Object[] key = {auction, id.lane(), id.number(), id.digest()};
         return BATCHES.get(store, key).map(StoredBatch.class::cast).or(() -> BATCHES_V1.get(store, key));
+    }
+
+    /** A batch that is kept beside the lanes, for peers alone. */
+    public Optional<StoredBatch> spare(BatchId id) {
+        return SPARE_BATCHES.get(store, auction, id);
     }
 
     /** The batches with this number. A dishonest owner may have left several. */
@@ -98,6 +108,20 @@ public record LaneStore(Store store, Digest auction) {
 
     void put(Promise promise) {
         PROMISES.put(store, promise, auction, promise.batch());
+    }
+
+    void put(Spare spare, StoredBatch batch) {
+        SPARE_BATCHES.put(store, batch, auction, spare.promise().batch());
+        SPARES.put(store, spare, auction, spare.promise().batch());
+    }
+
+    void deleteSpare(BatchId id) {
+        SPARES.delete(store, auction, id);
+        SPARE_BATCHES.delete(store, auction, id);
+    }
+
+    void scanSpares(Consumer<Spare> visitor) {
+        SPARES.scan(store, visitor, auction);
     }
 
     void put(Page page) {

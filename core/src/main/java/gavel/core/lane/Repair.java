@@ -107,6 +107,7 @@ final class Repair {
     }
 
     void stop() {
+        replica.spares().seekOnly(List.of());
         fetcher.dropIf(_ -> true);
     }
 
@@ -158,6 +159,7 @@ final class Repair {
     }
 
     void onBatches(int sender, LaneMessage.Batches reply) {
+        replica.spares().onBatches(sender, reply);
         Peer from = self.shardPeers().get(sender - 1);
         Cluster cluster = self.cluster();
         fetcher.onReply(reply.asked(), from, Host.Priority.NORMAL, () -> chained(cluster, reply), batches -> {

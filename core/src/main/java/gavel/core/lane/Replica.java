@@ -34,6 +34,7 @@ final class Replica {
     private final Digest auction;
     private final SharedHeap heap;
     private final LaneStore disk;
+    private final SpareBatches spares;
     private final VoteCollector votes;
     private final LeafIndex leaves;
     /** In order of their ids. */
@@ -54,6 +55,7 @@ final class Replica {
         this.heap = heap;
         this.auction = auction;
         this.disk = new LaneStore(self.store(), auction);
+        this.spares = new SpareBatches(self, disk);
         this.votes = new VoteCollector(self.cluster());
         this.leaves = new LeafIndex(self.host().random().nextLong());
         this.leftToLoad = heap.mostToLoad();
@@ -66,6 +68,10 @@ final class Replica {
 
     VoteCollector votes() {
         return votes;
+    }
+
+    SpareBatches spares() {
+        return spares;
     }
 
     LeafIndex leaves() {

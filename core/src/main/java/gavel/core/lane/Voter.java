@@ -198,7 +198,9 @@ final class Voter {
         }
         for (int number = height + 1; number <= height + Lane.WINDOW; number++) {
             Optional<Held> next = lane.candidate(number);
-            if (next.isEmpty() || !follows(next.get(), below)) {
+            if (next.isEmpty()
+                    || !follows(next.get(), below)
+                    || replica.spares().hasRivalOf(next.get().id())) {
                 break;
             }
             if (number > known.voted) {

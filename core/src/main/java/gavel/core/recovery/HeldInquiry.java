@@ -19,7 +19,7 @@ import java.util.List;
  * honest one of those. So it is enough that q-1 have registered this boot and then lacked the batch. No timeout would be.
  */
 public final class HeldInquiry {
-    private static final int MAX_BATCHES = 256;
+    private static final int MAX_BATCHES = Inheritance.DOUBTS_AT_ONCE;
 
     private final Self self;
     private final Recovery recovery;
@@ -32,6 +32,7 @@ public final class HeldInquiry {
 
     /** Called a few times a second once recovery has ended, for as long as anything is owed. */
     public void ask(Digest auction, Inheritance inheritance) {
+        inheritance.fetchWhatStaysOwed();
         for (Peer peer : Fetcher.others(self)) {
             List<BatchId> doubted =
                     inheritance.mayBeHeldBy(peer.validator()).limit(MAX_BATCHES).toList();
@@ -62,7 +63,8 @@ public final class HeldInquiry {
                         .work(
                                 Host.Priority.BACKGROUND,
                                 () -> ask.batches().stream()
-                                        .filter(batch -> disk.batch(batch).isEmpty())
+                                        .filter(batch -> disk.batch(batch).isEmpty()
+                                                && disk.spare(batch).isEmpty())
                                         .toList(),
                                 lacking -> {
                                     answering.clear(sender);

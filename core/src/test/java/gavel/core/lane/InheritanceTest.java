@@ -15,11 +15,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
 import gavel.core.message.LaneMessage;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
+import gavel.protocol.lane.StoredBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -95,15 +97,74 @@ class InheritanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a liar that gives honest peers three rival batches keeps a process that starts unready until the cut",
-            withExceptions = AssertionError.class)
     void aThirdRivalThatHonestPeersHoldDoesNotKeepItUnready() {
         Batch[] rivals = {first(bid(2)), first(bid(3))};
         inheritPromises(2, rivals);
         inheritPromises(3, one);
+        doubt(bench, 1_000);
         Stream.of(rivals[0], rivals[1], one).forEach(rival -> bench.serve(3, rival));
+        assertThat(inheritance.holdsVotesInFlight())
+                .as("while the peers may yet show that it is not owed")
+                .isFalse();
+        doubt(bench, 1_000);
+        bench.serve(3, one);
+        assertThat(inheritance.holdsVotesInFlight()).isTrue();
+
+        Bench later = bench.restarted();
+        assertThat(later.lanes.inheritance().memory(2, 2).promises()).hasSize(3).contains(one.promise());
+        new BatchServer(later.self).onFetch(4, new LaneMessage.Fetch(AUCTION, one.id(), 1));
+        later.run(0);
+        assertThat(later.host.take(LaneMessage.Batches.class))
+                .flatMap(LaneMessage.Batches::batches)
+                .map(StoredBatch::id)
+                .containsExactly(one.id());
+    }
+
+    @Test
+    void aSpareBatchKeepsItsRivalsFromAVoteAndIsForgottenOnceOneIsCertified() {
+        Batch two = after(one, bid(1));
+        Batch rival = after(one, bid(2));
+        for (int boot = 2; boot <= Limits.LANES_PER_OWNER + 1; boot++) {
+            bench.propose(first(new LaneId(2, boot), one.entries()));
+        }
+        inheritPromises(3, two);
+        doubt(bench, 2_000);
+        bench.serve(3, two);
+        assertThat(inheritance.holdsVotesInFlight()).isTrue();
+
+        bench.hear(3, new LaneMessage.Certified(AUCTION, certificate(one, 5), false));
+        bench.run(500);
+        bench.serve(3, one);
+        assertThat(bench.propose(rival)).isEmpty();
+
+        bench.hear(3, new LaneMessage.Certified(AUCTION, certificate(rival, 6), false));
+        Bench later = bench.restarted();
+        later.run(TICK_MS);
+        assertThat(new LaneStore(later.host, AUCTION).spare(two.id())).isEmpty();
+    }
+
+    @Test
+    void claimsThatItHasNoRoomForAreOwedUntilTheyAreRecorded() {
+        List<Batch> lane = inheritClaims(Limits.INHERITED_CLAIMS_PER_OWNER);
+        assertThat(inheritance.holdsVotesInFlight()).as("named by two peers").isTrue();
+
+        Batch top = after(lane.getLast(), Entries.NONE);
+        int number = top.header().number();
+        inheritance.inherit(Map.of(
+                3, memory(certificate(top, number), List.of(new Claim(LANE, number, ns(number))), List.of())));
+        assertThat(inheritance.holdsVotesInFlight()).isFalse();
+        bench.makeFirm(top, number);
+        assertThat(inheritance.holdsVotesInFlight()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a liar that never records its stamps can keep a process that starts unready until the cut",
+            withExceptions = AssertionError.class)
+    void moreClaimsThanItHasRoomForDoNotKeepItUnready() {
+        List<Batch> lane = inheritClaims(Limits.INHERITED_CLAIMS_PER_OWNER + 1);
+        bench.serve(3, lane.reversed().toArray(Batch[]::new));
+        doubt(bench, 5_000);
         assertThat(inheritance.holdsVotesInFlight()).isTrue();
     }
 
@@ -157,6 +218,26 @@ class InheritanceTest {
     void aClaimWithoutItsCertificateIsNotTakenOver() {
         inheritance.inherit(Map.of(3, memory(certificate(one, 20), List.of(new Claim(LANE, 1, ns(10))), List.of())));
         assertThat(inheritance.memory(1, 4).claims()).isEmpty();
+    }
+
+    private static void doubt(Bench starting, long ms) {
+        starting.lanes.inheritance().fetchWhatStaysOwed();
+        starting.run(ms);
+        starting.lanes.inheritance().fetchWhatStaysOwed();
+    }
+
+    /** Two peers have acked each of so many batches, which are stamped as many ms as their numbers. */
+    private List<Batch> inheritClaims(int count) {
+        List<Batch> lane = Stream.iterate(one, below -> after(below, Entries.NONE))
+                .limit(count)
+                .toList();
+        for (Batch batch : lane) {
+            int number = batch.header().number();
+            Inheritance.Memory acked =
+                    memory(certificate(batch, number), List.of(new Claim(LANE, number, ns(number))), List.of());
+            inheritance.inherit(Map.of(3, acked, 4, acked));
+        }
+        return lane;
     }
 
     private void inheritPromises(int peer, Batch... batches) {
