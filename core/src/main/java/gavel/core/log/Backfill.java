@@ -27,7 +27,8 @@ final class Backfill {
     /** The disk has every block and certified checkpoint up to the end of so many auctions, at this height. */
     public record Whole(int auctions, long height) {}
 
-    private static final Table<Whole> WHOLE = new Table<>("log-whole", Whole.class);
+    /** The mark of releases before 3.0.0 is not believed: a store of version 1 could lose a block and keep it. */
+    private static final Table<Whole> WHOLE = new Table<>("log-whole-2", Whole.class);
 
     private final Self self;
     private final Ledger ledger;

@@ -11,6 +11,7 @@ import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What an opening stores. */
 public final class Tables {
@@ -55,6 +56,20 @@ public final class Tables {
     static Optional<Ciphertext> reserve(Store store, Digest auction, int lot) {
         return RESERVES.get(store, auction, lot / RESERVES_IN_RUN)
                 .map(run -> run.sealed().get(lot % RESERVES_IN_RUN));
+    }
+
+    /** Whether the store has these chunks' openings, and so many sealed reserves. */
+    public static boolean hasAll(Store store, Digest auction, List<ChunkId> chunks, int reserves) {
+        return FINISHED.get(store, auction).isPresent()
+                && chunks.stream()
+                        .allMatch(chunk -> evidence(store, auction, chunk).isPresent())
+                && IntStream.range(0, Math.ceilDiv(reserves, RESERVES_IN_RUN))
+                        .allMatch(run -> RESERVES.get(store, auction, run).isPresent());
+    }
+
+    /** From now on the auction counts as not opened here, so that a refill opens it again. */
+    public static void forgetFinished(Store store, Digest auction) {
+        FINISHED.delete(store, auction);
     }
 
     /** Nothing unless the auction was opened in full here. */

@@ -73,6 +73,7 @@ public final class Refill {
     private final ResultCopier copier;
     private final Predicate<Digest> running;
     private final IntSupplier entriesLeft;
+    private final HoleSearch holes;
 
     // Between them, these hold each settled auction once at most.
     private final List<Ended> lingering = new ArrayList<>();
@@ -99,6 +100,7 @@ public final class Refill {
         this.copier = copier;
         this.running = running;
         this.entriesLeft = entriesLeft;
+        this.holes = new HoleSearch(self, log, this::examineAgain);
         this.checked = CHECKED.get(self.store()).orElse(0);
         this.seen = checked;
     }
@@ -133,6 +135,7 @@ public final class Refill {
             step(turn);
         } else if (self.active()) {
             begin();
+            holes.tick();
         }
         if (checked < seen && lingering.isEmpty() && isIdle()) {
             checked = seen;
@@ -180,6 +183,13 @@ public final class Refill {
 
     private boolean isGone(Ended ended) {
         return !running.test(ended.id());
+    }
+
+    private void examineAgain(Ended ended) {
+        checked = 0;
+        CHECKED.put(self.store(), checked);
+        lingering.add(ended);
+        follow();
     }
 
     private void examine(Ended ended) {

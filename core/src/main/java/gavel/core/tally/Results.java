@@ -104,6 +104,16 @@ public final class Results {
                 && store.get(RESULTS.key(auction)).isPresent();
     }
 
+    /** Whether the store holds the rows, by reading them all. */
+    public static boolean hasEveryRow(Store store, Digest auction) {
+        return StoredRows.isWhole(store, auction);
+    }
+
+    /** From now on the rows count as missing, and can be copied again. */
+    public static void forgetRows(Store store, Digest auction) {
+        StoredRows.forget(store, auction);
+    }
+
     /** Whether it holds the result, and the rows are the ones that the result names. */
     boolean hasSignedRows(Digest auction) {
         return published(auction).flatMap(this::rows).isPresent();

@@ -8,6 +8,7 @@ import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.LongStream;
 
@@ -32,6 +33,26 @@ record StoredRows(Store store, Digest auction, Digest root) implements Rows {
 
     static Optional<Rows> load(Store store, Digest auction) {
         return ROOTS.get(store, auction).map(root -> new StoredRows(store, auction, root));
+    }
+
+    /** Reads all the pages and the index, and says whether none is missing. */
+    static boolean isWhole(Store store, Digest auction) {
+        LongSummaryStatistics pagesNamed = new LongSummaryStatistics();
+        LongSummaryStatistics rows = new LongSummaryStatistics();
+        LongSummaryStatistics lines = new LongSummaryStatistics();
+        PAGES.scan(
+                store,
+                proved -> {
+                    pagesNamed.accept(proved.path().count());
+                    rows.accept(proved.page().rows().size());
+                },
+                auction);
+        INDEX.scan(store, bucket -> lines.accept(bucket.length / Long.BYTES), auction);
+        return pagesNamed.getCount() == pagesNamed.getMax() && lines.getSum() == rows.getSum();
+    }
+
+    static void forget(Store store, Digest auction) {
+        ROOTS.delete(store, auction);
     }
 
     @Override
