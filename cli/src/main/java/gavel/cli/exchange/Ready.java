@@ -103,11 +103,30 @@ final class Ready extends ClusterAction {
                                 ready,
                                 cluster.size(),
                                 cluster.quorum(),
-                                spare >= 0 ? spare + " to spare" : shortfall(cluster.quorum(), processes),
+                                spare >= 0
+                                        ? toSpare(cluster.quorum(), processes) + " to spare"
+                                        : shortfall(cluster.quorum(), processes),
                                 Limits.ENTRIES_PER_SHARD,
                                 largeEnough,
                                 lowerLimit(cluster.quorum(), processes)));
         return spare >= 0 ? Exit.OK : Exit.UNAVAILABLE;
+    }
+
+    /** How many can stop, whichever they are, and leave a quorum that each hear a quorum. */
+    static int toSpare(int quorum, List<Readiness> processes) {
+        int spare = 0;
+        while (hearEnough(quorum + spare + 1, processes)) {
+            spare++;
+        }
+        return spare;
+    }
+
+    private static boolean hearEnough(int count, List<Readiness> processes) {
+        return fewest(
+                        processes,
+                        process ->
+                                process.state().equals(READY) && process.hears().orElse(0) >= count)
+                >= count;
     }
 
     /** What still works, though no quorum is ready. */

@@ -30,6 +30,20 @@ class ReadyTest {
                 .isEmpty();
     }
 
+    @Test
+    void aCutLinkTakesOneFromThoseToSpare() {
+        assertThat(Ready.toSpare(QUORUM, hearing(4, 4, 4, 4))).isEqualTo(1);
+        assertThat(Ready.toSpare(QUORUM, hearing(4, 3, 3, 4))).isZero();
+        assertThat(Ready.toSpare(QUORUM, hearing(5, 4, 4, 5, 5))).isEqualTo(1);
+    }
+
+    private static List<Ready.Readiness> hearing(int... counts) {
+        return IntStream.of(counts)
+                .mapToObj(hears ->
+                        new Ready.Readiness(1, "v", 0, "ready", Optional.of(hears), Optional.empty(), Optional.empty()))
+                .toList();
+    }
+
     private static List<Ready.Readiness> processes(String state, int... entries) {
         return IntStream.range(0, entries.length)
                 .mapToObj(i -> new Ready.Readiness(

@@ -60,6 +60,16 @@ class ReadinessTest {
     }
 
     @Test
+    void peersThatHearAQuorumOnlyWithThisOneAreNoQuorumWithoutIt() throws Exception {
+        start(1);
+        assertThat(doctor("a", 0)).contains("stopping this one leaves a quorum");
+        admin.deafen(config("b", 0), (from, _) -> from.validator() == 3);
+        admin.await(config("b", 0), health -> health.voting() == 2);
+        assertThat(doctor("a", 0)).contains("too few hear each other, so stopping this one leaves no quorum");
+        assertThat(admin.ok(READY)).contains("3 of 3 validators are ready", "0 to spare");
+    }
+
+    @Test
     void aShardThatIsCutOffFromTheFirstIsNotReady() throws Exception {
         start(2);
         MEMBERS.forEach(name -> admin.deafen(config(name, 1), (from, _) -> from.shard() == 0));

@@ -8,6 +8,7 @@ import gavel.node.NodeConfig;
 import gavel.node.Release;
 import gavel.node.keys.KeyFolder;
 import gavel.node.net.Greeting;
+import gavel.node.store.DiskStore;
 import gavel.node.watch.Finding.Level;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
@@ -24,6 +25,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,7 +65,7 @@ public final class Doctor {
         Doctor doctor = new Doctor(config);
         doctor.attempt("share", doctor::checkShare);
         doctor.attempt("certificate", doctor::checkCertificate);
-        doctor.attempt("disk", doctor::checkDisk);
+        doctor.checkDisk();
         List<Probe> all = Probe.shard(doctor.cluster, config.shard());
         Probe own = all.get(doctor.self.validator() - 1);
         List<Probe> others = all.stream().filter(probe -> !probe.equals(own)).toList();
@@ -108,13 +115,49 @@ public final class Doctor {
                 end);
     }
 
-    private void checkDisk() throws IOException {
+    private void checkDisk() {
+        findings.add(within(DiskStore.STALLED, this::measureDisk));
+    }
+
+    /** A call to a disk that hangs cannot be interrupted, so it is left behind on a thread of its own. */
+    static Finding within(Duration limit, Callable<Finding> diskCheck) {
+        FutureTask<Finding> check = new FutureTask<>(diskCheck);
+        Thread.ofPlatform().name("doctor-disk").daemon().start(check);
+        try {
+            return check.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            return new Finding("disk", Level.FAIL, "a few synced writes have not ended in " + limit.toSeconds() + " s");
+        } catch (ExecutionException e) {
+            Throwable cause = e.getCause();
+            return new Finding(
+                    "disk",
+                    Level.FAIL,
+                    cause instanceof IllegalArgumentException
+                            ? String.valueOf(cause.getMessage())
+                            : String.valueOf(cause));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Finding measureDisk() throws IOException {
         NodeConfig.requireApart(config.keys(), config.data());
         if (!Presence.isFolder(config.data())) {
-            find("disk", Level.WARN, "%s does not exist; the process will refill it from its peers", config.data());
-            return;
+            return new Finding(
+                    "disk", Level.WARN, config.data() + " does not exist; the process will refill it from its peers");
         }
         long free = Files.getFileStore(config.data()).getUsableSpace();
+        long syncNs = medianSyncNs();
+        Level level =
+                free < GIB ? Level.FAIL : free < LOW_DISK_BYTES || syncNs > SLOW_SYNC.toNanos() ? Level.WARN : Level.OK;
+        return new Finding(
+                "disk",
+                level,
+                "%.1f GiB are free, and a synced write takes %.1f ms".formatted((double) free / GIB, syncNs / 1e6));
+    }
+
+    private long medianSyncNs() throws IOException {
         long[] tookNs = new long[9];
         Path probe = Files.createTempFile(config.data(), "doctor", ".tmp");
         try {
@@ -128,10 +171,7 @@ public final class Doctor {
             Files.delete(probe);
         }
         Arrays.sort(tookNs);
-        long syncNs = tookNs[tookNs.length / 2];
-        Level level =
-                free < GIB ? Level.FAIL : free < LOW_DISK_BYTES || syncNs > SLOW_SYNC.toNanos() ? Level.WARN : Level.OK;
-        find("disk", level, "%.1f GiB are free, and a synced write takes %.1f ms", (double) free / GIB, syncNs / 1e6);
+        return tookNs[tookNs.length / 2];
     }
 
     private void checkMachine() {
@@ -227,13 +267,24 @@ public final class Doctor {
                         || process.health().lacksMemory()
                         || process.health().waitsForDisk());
         boolean enough = voting + (down ? 0 : 1) >= cluster.quorum();
+        boolean leavesQuorum = hearEachOther(answered(others)
+                .map(Probe.Answered::health)
+                .filter(Health::ready)
+                .toList());
         find(
                 "peers",
-                !enough ? Level.FAIL : voting < others.size() ? Level.WARN : Level.OK,
-                "%d of %d others are ready, so stopping this one %s",
+                !enough
+                        ? Level.FAIL
+                        : voting < others.size() || (voting >= cluster.quorum() && !leavesQuorum)
+                                ? Level.WARN
+                                : Level.OK,
+                "%d of %d others are ready, %s",
                 voting,
                 others.size(),
-                voting >= cluster.quorum() ? "leaves a quorum" : "leaves no quorum");
+                leavesQuorum
+                        ? "so stopping this one leaves a quorum"
+                        : (voting < cluster.quorum() ? "" : "but too few hear each other, ")
+                                + "so stopping this one leaves no quorum");
         answered(others)
                 .forEach(peer -> peer.health()
                         .sealedEarly()
@@ -254,6 +305,16 @@ public final class Doctor {
                         cutOff);
             }
         }
+    }
+
+    /** Whether a quorum of these each hear a quorum among themselves. */
+    private boolean hearEachOther(List<Health> ready) {
+        Set<Integer> group = ready.stream().map(Health::validator).collect(Collectors.toSet());
+        List<Health> hearing = ready.stream()
+                .filter(health ->
+                        1 + group.stream().filter(other -> hears(health, other)).count() >= cluster.quorum())
+                .toList();
+        return !hearing.isEmpty() && (hearing.size() == ready.size() || hearEachOther(hearing));
     }
 
     private void checkUplinks(List<Probe> all) {
