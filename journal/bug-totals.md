@@ -13,4 +13,6 @@ A tester of the fix found that a spreadsheet's subtotals, such as `A Sum`, still
 **Other leads of the same tester.** `100,-` is now read. The zone `CEST` and a strict workbook's dates are refused with the cause, and stay so: in winter `CEST` would be a
 slip of an hour. Windows-1250 has no fix in the reader. Its bytes are also valid Windows-1252, which the manual promises to read, so no file shows which it is.
 
+An independent model tester later had `Ergebnis`, `Totalt` and `Summa` listed as lots. Those and a few other languages' words now count, in a row that adds up.
+
 **Test.** `TypedTextTest.aTotalAmongTheRowsIsRefused`, `anAccountMayBeCalledTotal` and `anOrdinaryRowIsRead`.

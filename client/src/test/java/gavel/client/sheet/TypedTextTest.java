@@ -99,6 +99,13 @@ class TypedTextTest {
         assertThatThrownBy(() -> read(lines)).hasMessageContainingAll(row, "opens a quote");
     }
 
+    @ParameterizedTest
+    @CsvSource({"Ergebnis", "Totalt", "Summa"})
+    void aRowWithAnotherLanguagesWordIsATotalIfItAddsUp(String word) {
+        assertThatThrownBy(() -> read("lot;amount/a;1/b;2/" + word + ";3")).hasMessageContaining("row of totals");
+        assertThat(read("lot;amount/a;1/" + word + ";3")).contains(word);
+    }
+
     @Test
     void aTotalAmongTheRowsIsRefused() {
         assertThatThrownBy(() -> read("lot;amount/a;1/b;2/Total;3/c;4/d;5/Total south;9/e;1"))
