@@ -8,6 +8,6 @@
 
 **Fix.** A draft is named for its process and that process's start. `init`, `ceremony`, `restore` and the making of a signing key delete the drafts of processes that have ended.
 
-**Cost.** None. Secrets are still not wiped from the heap: the collector copies objects, so a wipe would miss the copies, and a running validator needs its share anyway.
+**Cost.** None. Secrets are still [not wiped from the heap](bug-secrets-in-the-heap.md).
 
 **Test.** `AdministratorTest.theRepeatOfAKilledCommandRemovesItsSecretDrafts`.
