@@ -15,6 +15,10 @@ so a second machine or a lost folder is safe. It also no longer prints "Cancelle
 Refusing to postpone a cancelled auction would have been simpler, but breaks a use that works. Recording further reasons in the ledger would have
 needed new state and a new route.
 
+**The first fix left a gap,** which another independent model tester showed. With a salt but no note, the command sealed its reserves again and took other ciphertexts for a correction.
+But the salt may be of an attempt that never arrived, which another machine finished with its own. The repeat then cancelled that auction with its bids. Now only a note counts,
+and `Exchange.mayHaveReserves` is gone. `aRepeatLeavesAloneWhatAnotherMachineFinished` shows it.
+
 **Cost.** Without the notes, a second postponement of the same lots needs a close with a date. So does one with the lots, reserves and reason of
 any earlier postponement of that name.
 

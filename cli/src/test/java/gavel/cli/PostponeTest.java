@@ -2,12 +2,34 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Times;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.Roster;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.PinnedTrust;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 
 /** Postponing an auction, and bidding again. */
@@ -85,6 +107,66 @@ class PostponeTest extends Market {
         }
         assertThat(json("bid list").findValuesAsText("state")).containsExactly("acknowledged");
         ok("exchange cancel hail --reason Done");
+    }
+
+    @Test
+    void aRepeatLeavesAloneWhatAnotherMachineFinished() throws IOException {
+        open("mist");
+        Path lots = file("lots", LOTS);
+        Files.createDirectory(folder.resolve("second"));
+        String id = json(
+                        "exchange postpone %s --name mist --close %s --reason Mist",
+                        file("second/lots", LOTS), Instant.now().plusSeconds(7200))
+                .path("auction")
+                .asText();
+        // What the first machine's attempt left, whose listing never arrived.
+        Files.write(folder.resolve(".gavel-salts").resolve(id), new byte[Digest.SIZE]);
+
+        assertThat(refused("exchange postpone %s --name mist --close +3h --reason Mist", lots))
+                .contains("already postponed");
+        assertThat(auction().id()).hasToString(id);
+        ok("exchange cancel mist --reason Done");
+    }
+
+    @Test
+    void aRepeatThatTheCommandItselfRefusesEndsTheAttemptsBeforeIt() throws Exception {
+        open("dew");
+        Cluster keys = cluster.folder().cluster();
+        Listing late = new Listing("dew", Times.nowNs(), List.of(Listing.Lot.named("north")));
+        List<Order> onTheirWay = Stream.of(
+                        new Instruction.Cancel(auction().id(), "Dew"),
+                        new Instruction.ListAuction(
+                                late, new Sealer(keys, late.id(keys)).reserves(List.of(Money.ZERO), new Random(1))))
+                .map(attempt -> Order.sign(keys, cluster.folder().exchange(), Times.nowNs(), attempt))
+                .toList();
+        assertThat(refused(
+                        "exchange postpone %s --name dew --close %s --earlier --reason Dew",
+                        file("lots", LOTS), Instant.now().minusSeconds(1)))
+                .contains("has passed");
+
+        assertThat(arrive(onTheirWay.getFirst())).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
+        ok("exchange cancel dew --reason Done");
+        assertThat(arrive(onTheirWay.getLast())).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
+    }
+
+    private static Outcome arrive(Order order) throws Exception {
+        Roster roster = cluster.folder().roster();
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(roster)}, null);
+        HttpRequest post = HttpRequest.newBuilder(
+                        URI.create(roster.member(1).endpoints().getFirst().apiUrl())
+                                .resolve(Urls.ORDERS))
+                .header("content-type", "application/vnd.gavel.wire")
+                .header("accept", "application/vnd.gavel.wire")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(order)))
+                .build();
+        try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
+            HttpResponse<byte[]> reply = http.send(post, HttpResponse.BodyHandlers.ofByteArray());
+            // The log may take longer than a validator waits.
+            return reply.statusCode() == 503
+                    ? arrive(order)
+                    : Wire.decode(OrderReply.class, reply.body()).outcome();
+        }
     }
 
     @Test

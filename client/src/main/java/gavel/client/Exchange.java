@@ -68,13 +68,6 @@ public final class Exchange {
                 ReserveSealing.terms(cluster, key, ReserveSealing.salt(salts, listing.id(cluster)), listing, reserves));
     }
 
-    /** False only if this unsettled auction's salt is in the folder, and shows that it has other reserves. */
-    public CompletableFuture<Boolean> mayHaveReserves(Listing listing, List<Money> reserves, Path salts) {
-        return ReserveSealing.keptSalt(salts, listing.id(cluster))
-                .map(salt -> areListed(ReserveSealing.terms(cluster, key, salt, listing, reserves)))
-                .orElseGet(() -> CompletableFuture.completedFuture(true));
-    }
-
     /** Gives the cancellation to every validator, so that they hold it even while they lack a quorum. */
     public Cancellation cancel(Digest auction, String reason) {
         Order order = sign(new Instruction.Cancel(auction, reason));
@@ -130,6 +123,20 @@ public final class Exchange {
      */
     public CompletableFuture<Outcome> order(Instruction instruction) {
         return Futures.then(height(), height -> send(sign(new Order.After(height, instruction))));
+    }
+
+    /**
+     * From its outcome on, no order on that topic which was signed before takes effect, unless it is a cancellation that
+     * validators already hold.
+     */
+    public CompletableFuture<Outcome> drop(Instruction.Drop drop) {
+        // A cancellation is compared by date, so a fast clock here would shut out the later ones of other machines.
+        return Futures.then(
+                client.reader().clockNs(),
+                clockNs -> Futures.then(
+                        height(),
+                        height -> send(Order.sign(
+                                cluster, key, Math.min(clockNs, Times.nowNs()), new Order.After(height, drop)))));
     }
 
     /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */

@@ -35,7 +35,7 @@ final class ReserveSealing {
 
     private ReserveSealing() {}
 
-    static Optional<byte[]> keptSalt(Path folder, Digest auction) {
+    private static Optional<byte[]> keptSalt(Path folder, Digest auction) {
         Path file = folder.resolve(auction.toString());
         try {
             return Presence.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();

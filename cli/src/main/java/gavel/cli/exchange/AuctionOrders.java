@@ -1,14 +1,17 @@
 package gavel.cli.exchange;
 
 import gavel.cli.Exit;
+import gavel.cli.Failure;
 import gavel.cli.Words;
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Imports;
 import gavel.client.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,6 +48,9 @@ final class AuctionOrders {
         /** Runs once the file and the time have passed every check. */
         abstract void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow);
 
+        /** The open auctions that an earlier attempt at this command may have tried to cancel. */
+        abstract List<Digest> mayHaveCancelled(Client client, String name);
+
         /** Why it is listed again, if it is. */
         abstract Optional<String> reason();
 
@@ -63,6 +69,24 @@ final class AuctionOrders {
             return "Give the command again with --close " + close;
         }
 
+        /**
+         * For a refusal that depends on the time or on the ledger. An earlier attempt may have passed that check and still
+         * be on its way, and a refusal that the ledger has not seen would not end it.
+         */
+        final IllegalArgumentException refusal(Client client, String why, List<Digest> cancellations) {
+            try {
+                for (Digest auction : cancellations) {
+                    var _ = Futures.await(client.exchange(key()).drop(Instruction.Drop.cancellations(auction)));
+                }
+                var _ = Futures.await(client.exchange(key()).drop(Instruction.Drop.listings(name)));
+            } catch (ClusterException e) {
+                throw new Failure(
+                        Exit.UNAVAILABLE,
+                        why + ". An earlier attempt, if there was one, may still take effect: " + e.getMessage());
+            }
+            return new IllegalArgumentException(why);
+        }
+
         @Override
         protected final Exit run(Client client) {
             List<Imports.Offered> lots = rows(Imports.LOTS, file);
@@ -75,8 +99,11 @@ final class AuctionOrders {
                     Times.toNs(closeAt),
                     lots.stream().map(Imports.Offered::lot).toList());
             if (!closeAt.isAfter(now)) {
-                throw new IllegalArgumentException("the close at %s has passed: the validators' clocks say %s"
-                        .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
+                throw refusal(
+                        client,
+                        "the close at %s has passed: the validators' clocks say %s"
+                                .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))),
+                        mayHaveCancelled(client, name));
             }
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
             makeWay(client, listing, reserves, fromNow);
@@ -109,6 +136,11 @@ final class AuctionOrders {
         void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {}
 
         @Override
+        List<Digest> mayHaveCancelled(Client client, String name) {
+            return List.of();
+        }
+
+        @Override
         Optional<String> reason() {
             return Optional.empty();
         }
@@ -135,18 +167,19 @@ final class AuctionOrders {
             Digest id = listing.id(client.cluster());
             if (all.stream()
                     .anyMatch(auction -> auction.hasEnded() && auction.id().equals(id))) {
-                throw new IllegalArgumentException(
-                        "these lots were listed with this close before: choose another close");
+                throw refusal(client, "these lots were listed with this close before: choose another close", List.of());
             }
             if (!old.id().equals(id)) {
                 if (fromNow) {
                     refuseARepeat(client, listing, reserves);
                 }
                 if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
-                    throw new IllegalArgumentException(
+                    throw refusal(
+                            client,
                             ("nothing was changed: %s is earlier than the present close at %s. If you mean to cancel"
                                             + " every bid and close sooner, add --earlier")
-                                    .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())));
+                                    .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())),
+                            List.of());
                 }
                 if (cancel(client, old, reason)) {
                     note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
@@ -162,6 +195,14 @@ final class AuctionOrders {
             return Optional.of(reason);
         }
 
+        @Override
+        List<Digest> mayHaveCancelled(Client client, String name) {
+            return Futures.await(client.reader().auctions()).stream()
+                    .filter(auction -> auction.name().equals(name) && !auction.hasEnded())
+                    .map(AuctionInfo::id)
+                    .toList();
+        }
+
         /** Not a success: whoever does mean a second postponement must not think that it happened. */
         private void refuseARepeat(Client client, Listing listing, List<Money> reserves) {
             List<AuctionInfo> namesakes = Futures.await(client.reader().auctions()).stream()
@@ -170,21 +211,24 @@ final class AuctionOrders {
             for (int at = namesakes.size() - 1; at > 0; at--) {
                 if (mayHaveListed(client, namesakes.get(at - 1), namesakes.get(at), listing, reserves)) {
                     AuctionInfo latest = namesakes.getLast();
-                    throw new IllegalArgumentException(
+                    throw refusal(
+                            client,
                             ("nothing was changed: %s was already postponed, by what may be this same command, and %s."
                                             + " To postpone it again, give a --close with a date")
                                     .formatted(
                                             latest.name(),
                                             latest.hasEnded()
                                                     ? "has ended since"
-                                                    : "closes at " + Words.time(latest.closeNs())));
+                                                    : "closes at " + Words.time(latest.closeNs())),
+                            List.of());
                 }
             }
         }
 
         /**
          * Whether this command, given before, may have put {@code made} in the place of {@code before}. If that one was
-         * cancelled already, the ledger has another reason than the command's.
+         * cancelled already, the ledger has another reason than the command's. A salt without a note shows nothing, since
+         * another machine may have finished what this one began.
          */
         private boolean mayHaveListed(
                 Client client, AuctionInfo before, AuctionInfo made, Listing listing, List<Money> reserves) {
@@ -197,8 +241,7 @@ final class AuctionOrders {
                     .map(note ->
                             (note.reason().equals(reason()) || before.reason().equals(reason()))
                                     && note.reserves().equals(notes.digest(made.id(), reserves)))
-                    .orElseGet(() -> made.hasEnded()
-                            || Futures.await(client.exchange(key()).mayHaveReserves(sameLots, reserves, salts())));
+                    .orElse(true);
         }
     }
 

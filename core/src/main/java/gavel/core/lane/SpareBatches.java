@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -98,7 +99,7 @@ final class SpareBatches {
     /** Frees the room of those whose places the lanes have filled with certified batches. */
     void forget(Predicate<BatchId> isSuperseded) {
         for (BatchId batch : kept.keySet().stream().filter(isSuperseded).toList()) {
-            charge(kept.remove(batch), -1);
+            charge(Objects.requireNonNull(kept.remove(batch)), -1);
             disk.deleteSpare(batch);
         }
     }

@@ -76,7 +76,14 @@ final class Cancellations {
 
     /** Whether a held cancellation must come before this block. */
     boolean precede(Body body) {
-        return held.keySet().stream().anyMatch(auction -> mayClose(body, auction));
+        return held.keySet().stream().anyMatch(auction -> mayClose(body, auction) || drops(body, auction));
+    }
+
+    /** The exchange may have been told that a held cancellation is certain. */
+    private static boolean drops(Body body, Digest auction) {
+        return body.order()
+                .filter(order -> order.instruction().equals(Instruction.Drop.cancellations(auction)))
+                .isPresent();
     }
 
     /** Forgets those that are logged, or that a close entry has overtaken. */

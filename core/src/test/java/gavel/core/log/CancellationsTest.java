@@ -71,6 +71,25 @@ class CancellationsTest {
     }
 
     @Test
+    void aDropEndsOneThatIsStillOnItsWay() {
+        net.log(1).submit(market.order(Instruction.Drop.cancellations(market.id("day"))));
+        net.msUntilHeight(2);
+        assertThat(hold(5, 6, 7)).containsOnly(false);
+        closeEverywhere();
+        assertThat(stageOnceDecided()).isEqualTo(Stage.CLOSED);
+    }
+
+    @Test
+    void aDropDoesNotEndOneThatIsHeld() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        assertThat(hold(5, 6, 7)).containsOnly(true);
+        Order drop = market.order(Instruction.Drop.cancellations(market.id("day")));
+        net.logs().forEach(log -> log.submit(drop));
+        net.msUntil(() -> net.log(2).ledger().decided(drop).isPresent());
+        assertThat(stage(net.log(2))).isEqualTo(Stage.CANCELLED);
+    }
+
+    @Test
     void aLockedCloseGoesThroughAndNobodyClaimsToHoldIt() {
         net.lose = packet -> packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT;
         closeEverywhere();

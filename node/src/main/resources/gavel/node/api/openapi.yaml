@@ -933,6 +933,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.PayOut"}
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
         - {$ref: "#/components/schemas/Instruction.Cancel"}
+        - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
@@ -948,6 +949,7 @@ components:
           pay_out: "#/components/schemas/Instruction.PayOut"
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
           cancel: "#/components/schemas/Instruction.Cancel"
+          drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
@@ -973,6 +975,12 @@ components:
         type: {type: string, enum: [credit]}
         reference: {type: string}
         transfers: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+    Instruction.Drop:
+      type: object
+      required: [type, topic]
+      properties:
+        type: {type: string, enum: [drop]}
+        topic: {$ref: "#/components/schemas/Digest"}
     Instruction.Enrol:
       type: object
       required: [type, accounts]
@@ -1156,6 +1164,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.PayOut"}
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
         - {$ref: "#/components/schemas/Instruction.Cancel"}
+        - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
@@ -1172,6 +1181,7 @@ components:
           pay_out: "#/components/schemas/Instruction.PayOut"
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
           cancel: "#/components/schemas/Instruction.Cancel"
+          drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"

@@ -37,10 +37,11 @@ public sealed interface Instruction extends Order.Content {
             case Credit credit -> TOPIC.hash("reference", credit.reference());
             case PayOut payOut -> TOPIC.hash("reference", payOut.reference());
             case PayOutV1 payOut -> TOPIC.hash("reference", payOut.reference());
-            case ListAuction terms -> TOPIC.hash("listing", terms.listing().name());
+            case ListAuction terms -> Drop.listings(terms.listing().name()).topic();
             case Suspend suspend -> TOPIC.hash("suspension", suspend.account());
             case ChangeKey change -> TOPIC.hash("key", change.account());
-            case Cancel cancel -> TOPIC.hash("cancellation", cancel.auction());
+            case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
+            case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
             case Inherit inherit -> TOPIC.hash("inheritance", inherit.page());
             case InheritV1 inherit -> inherit.current().topic();
@@ -165,6 +166,18 @@ public sealed interface Instruction extends Order.Content {
                     || reason.chars().anyMatch(Character::isISOControl)) {
                 throw new IllegalArgumentException("a reason is one line of 1 to " + MAX_REASON_CHARS + " characters");
             }
+        }
+    }
+
+    /** Changes nothing, but overtakes the orders on a topic that were signed before it and still wait somewhere. */
+    @Tag(14)
+    record Drop(Digest topic) implements Instruction {
+        public static Drop listings(String name) {
+            return new Drop(TOPIC.hash("listing", name));
+        }
+
+        public static Drop cancellations(Digest auction) {
+            return new Drop(TOPIC.hash("cancellation", auction));
         }
     }
 

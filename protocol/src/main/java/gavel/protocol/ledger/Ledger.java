@@ -341,6 +341,7 @@ public final class Ledger {
             case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
             case Instruction.ListAuction terms -> list(terms);
             case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
+            case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
                 RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
                 yield handOver(next, key);
