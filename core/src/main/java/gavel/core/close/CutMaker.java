@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -56,6 +57,9 @@ final class CutMaker {
 
     private final Map<Integer, Unattested> unattested = new TreeMap<>();
 
+    /** Of each peer's latest cut, attested or not. */
+    private final Map<Integer, Tips.Backing> backingsOfCuts = new TreeMap<>();
+
     /** By statement. A later one covers more reports, and an earlier one may still be attested. */
     private final SequencedMap<Digest, Proposal> proposals = new LinkedHashMap<>();
 
@@ -75,17 +79,21 @@ final class CutMaker {
     /** Takes a report that its sender has signed. */
     void onReport(int sender, Report report) {
         Reported before = reports.get(sender);
-        if (before == null
-                || !before.report().claims().equals(report.claims())
-                || !before.report().vote().boots().equals(report.vote().boots())) {
+        if (before == null || !before.report().claims().equals(report.claims())) {
             reports.put(sender, new Reported(report, tips.backingOfReport(report.claims())));
             unattested.values().forEach(waiting -> waiting.covers.remove(sender));
+            advance();
+        } else if (!before.report().vote().boots().equals(report.vote().boots())) {
+            // It keeps its backing, which a liar could otherwise undo with each new boot.
+            reports.put(sender, new Reported(report, before.backing()));
             advance();
         }
     }
 
     void onProposal(int sender, Cut cut) {
-        unattested.put(sender, new Unattested(cut, tips.backingOfCut(cut)));
+        Tips.Backing backing = tips.backingOfCut(cut);
+        Optional.ofNullable(backingsOfCuts.put(sender, backing)).ifPresent(backing::continueFrom);
+        unattested.put(sender, new Unattested(cut, backing));
         advance();
     }
 

@@ -8,11 +8,13 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Tip;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -51,6 +53,20 @@ public final class Tips {
             if (!lacking.isEmpty()) {
                 repair.askCertificates(peer, lacking);
             }
+        }
+
+        /**
+         * For a peer's cut: what was found for its last one stays found. The lanes may have forgotten those certificates, and
+         * one answer brings only so many, so to begin again with each proposal might never end.
+         */
+        public void continueFrom(Backing last) {
+            // Sorted, since a liar could choose points whose hashes collide.
+            Set<Claim> found = new TreeSet<>(Comparator.comparing(Claim::lane)
+                    .thenComparingInt(Claim::number)
+                    .thenComparingLong(Claim::stampNs));
+            found.addAll(last.points.claims());
+            last.unseen.forEach(found::remove);
+            unseen.removeIf(found::contains);
         }
 
         private boolean find(Claim point) {

@@ -1,0 +1,123 @@
+package gavel.core.lane;
+
+import static gavel.core.lane.Batches.ALL;
+import static gavel.core.lane.Batches.AUCTION;
+import static gavel.core.lane.Batches.CLOSE_MS;
+import static gavel.core.lane.Batches.CLUSTER;
+import static gavel.core.lane.Batches.LANE;
+import static gavel.core.lane.Batches.after;
+import static gavel.core.lane.Batches.certificate;
+import static gavel.core.lane.Batches.cut;
+import static gavel.core.lane.Batches.first;
+import static gavel.core.lane.Batches.tip;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.Threshold;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.close.Cut;
+import gavel.protocol.close.Report;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchCertificate;
+import gavel.protocol.lane.CertificateBundle;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.quorum.Boots;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reports and cuts that rest on more old certificates than one answer brings. */
+class LongBackingTest {
+    private static final int IN_A_MESSAGE = Threshold.CERTIFICATES_IN_A_MESSAGE.standard();
+
+    private final Bench bench = new Bench();
+
+    /** Each answer is forgotten before the next comes. Meanwhile the proposer repeats its cut, or adds a point every other round. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutThatNeedsSeveralAnswersIsAttested(boolean cutChanges) {
+        List<Batch> lane = lane(LANE, 3 * IN_A_MESSAGE);
+        bench.runUntil(CLOSE_MS + 200);
+        Bench.PEERS.forEach(peer -> report(peer, cut()));
+        for (int round = 0; round < 5; round++) {
+            bench.closing.onProposal(2, earlyCut(lane.subList(cutChanges ? 5 - round / 2 : 0, lane.size())));
+            answerForARound(lane);
+        }
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).isNotEmpty();
+
+        bench.closing.onProposal(2, earlyCut(lane.subList(5, lane.size())));
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(1);
+    }
+
+    @Test
+    void whatWasShownForOneCutBacksNoEarlierStampInTheNext() {
+        List<Batch> lane = lane(LANE, 3);
+        bench.runUntil(CLOSE_MS + 200);
+        Bench.PEERS.forEach(peer -> report(peer, cut()));
+        bench.closing.onProposal(2, earlyCut(lane));
+        answerForARound(lane);
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(1);
+
+        for (int round = 0; round < 3; round++) {
+            bench.closing.onProposal(2, cut(tip(lane.get(1), 1), tip(lane.get(2), 3)));
+            answerForARound(lane);
+        }
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).isEmpty();
+    }
+
+    /** A report is signed anew with every boot that its validator hears of, and a liar can boot as often as it likes. */
+    @Test
+    void aReportThatNeedsSeveralAnswersIsCoveredThoughItsBootsChange() {
+        List<Batch> lane = lane(LANE, 3 * IN_A_MESSAGE);
+        Cut claims = earlyCut(lane);
+        bench.runUntil(CLOSE_MS + 200);
+        report(1, cut());
+        report(3, cut());
+        for (int boot = 1; boot <= 5; boot++) {
+            Boots boots = new Boots(List.of(0, 0, 0, boot));
+            bench.closing.onSealed(2, new Report(claims, ALL.vote(2, Report.statement(AUCTION, claims), 0, boots)));
+            answerForARound(lane);
+        }
+
+        assertThat(bench.host.take(LaneMessage.ProposeCut.class))
+                .isNotEmpty()
+                .allMatch(proposed -> proposed.cut().covers(claims));
+    }
+
+    /** Validator 2 answers each question with as many of the lane's certificates as go in a message. */
+    private void answerForARound(List<Batch> lane) {
+        bench.run(100);
+        for (LaneMessage.AskCertificates ask : bench.host.take(LaneMessage.AskCertificates.class)) {
+            int from = ask.batches().getFirst().number() - 1;
+            List<Batch> some = lane.subList(from, Math.min(lane.size(), from + IN_A_MESSAGE));
+            bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(some), false));
+        }
+    }
+
+    /** It has a point for each of their {@link #earlyCertificates}. */
+    private static Cut earlyCut(List<Batch> batches) {
+        return new Cut(batches.stream()
+                .map(batch -> tip(batch, batch.header().number()))
+                .toList());
+    }
+
+    private void report(int peer, Cut claims) {
+        bench.closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
+    }
+
+    private static List<Batch> lane(LaneId id, int batches) {
+        return Stream.iterate(first(id, Entries.NONE), below -> after(below, Entries.NONE))
+                .limit(batches)
+                .toList();
+    }
+
+    /** Each is stamped as many ms as its batch's number. */
+    private static CertificateBundle earlyCertificates(List<Batch> batches) {
+        List<BatchCertificate> certificates = batches.stream()
+                .flatMap(batch -> certificate(batch, batch.header().number()).certificates(CLUSTER).stream())
+                .toList();
+        return CertificateBundle.of(certificates, List.of());
+    }
+}
