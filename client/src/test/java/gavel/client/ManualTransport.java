@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** The sending policy of one client in simulated time, 10 ms from validators that answer as the test says. */
@@ -38,6 +39,11 @@ final class ManualTransport implements Transport, Errands {
 
     final List<Request> requests = new ArrayList<>();
     Function<Request, Answers> script = _ -> Answers.all(0, new Answers.Pending());
+
+    /** The requests that the script does not get. The test answers them through {@link #kept}, or never does. */
+    Predicate<Request> keeps = _ -> false;
+
+    final List<Listener> kept = new ArrayList<>();
 
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
@@ -135,6 +141,10 @@ final class ManualTransport implements Transport, Errands {
     public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
         var _ = after(ONE_WAY_NS, () -> {
             requests.add(new Request(nowMs(), validator, new Entries(entries)));
+            if (keeps.test(requests.getLast())) {
+                kept.add(listener);
+                return;
+            }
             Answers answers = script.apply(requests.getLast());
             var _ = after(ONE_WAY_NS, () -> listener.onAnswers(answers));
         });

@@ -84,7 +84,7 @@ public final class Delivery {
         this.turn = routes.backlog.nextTurn();
     }
 
-    /** Gives each parcel a fate, within 14 s of the close. */
+    /** Gives each parcel a fate, within 9 s of the close, or of now if that is later. */
     public static void start(Routes routes, Errands errands, List<Parcel> parcels) {
         new Delivery(routes, errands, parcels).sendOne();
     }
@@ -452,7 +452,7 @@ public final class Delivery {
     }
 
     private boolean isOver() {
-        boolean over = parcels.settle(!flying.isEmpty(), deadline.giveUpNs(holders() > 0));
+        boolean over = parcels.settle(!flying.isEmpty(), () -> deadline.giveUpNs(holders() > 0));
         if (over) {
             routes.backlog.remove(turn);
             deadline.cancel();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The entries of one {@link Delivery}. It takes what validators say of them, and gives each its fate. */
 final class Parcels {
@@ -116,10 +117,11 @@ final class Parcels {
      * objection, and is passed on if no copy may have been taken.
      *
      * @param flying whether a request is still out
+     * @param giveUpNs the deadline, which may have moved by the time that it comes
      */
-    boolean settle(boolean flying, long giveUpNs) {
+    boolean settle(boolean flying, LongSupplier giveUpNs) {
         Transport transport = routes.transport();
-        boolean outOfTime = transport.monotonicNs() - giveUpNs >= 0 || transport.isClosed();
+        boolean outOfTime = giveUpNs.getAsLong() - transport.monotonicNs() <= 0 || transport.isClosed();
         List<Parcel> left = new ArrayList<>(0);
         int doubtedBefore = doubted.size();
         for (Parcel parcel : open) {
@@ -141,9 +143,20 @@ final class Parcels {
         if (!flying || transport.isClosed()) {
             endDoubts(flying || maybeTaken);
         } else if (doubtedBefore == 0 && !doubted.isEmpty()) {
-            var _ = transport.after(FOR_COPIES_NS, () -> endDoubts(true));
+            awaitCopies(transport.monotonicNs() + FOR_COPIES_NS, giveUpNs);
         }
         return left.isEmpty();
+    }
+
+    private void awaitCopies(long untilNs, LongSupplier giveUpNs) {
+        Transport transport = routes.transport();
+        long nowNs = transport.monotonicNs();
+        long leftNs = Math.min(untilNs - nowNs, giveUpNs.getAsLong() - nowNs);
+        if (leftNs > 0) {
+            var _ = transport.after(leftNs, () -> awaitCopies(untilNs, giveUpNs));
+        } else {
+            endDoubts(true);
+        }
     }
 
     private void endDoubts(boolean copyMayBeOut) {

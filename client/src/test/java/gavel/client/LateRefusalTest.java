@@ -1,0 +1,83 @@
+package gavel.client;
+
+import static gavel.client.ManualTransport.CLOSE_MS;
+import static gavel.client.ScriptedCluster.QUORUM;
+import static gavel.client.ScriptedCluster.SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One validator sits on a bid, and the others are busy until they refuse it after the close. Every time here is simulated. */
+class LateRefusalTest extends OnScriptedCluster {
+    private ManualTransport client;
+
+    @BeforeEach
+    void connect() {
+        client = new ManualTransport(servers.cluster, SIZE, 1);
+    }
+
+    @Test
+    void aSilentValidatorIsAwaitedUntilThreeSecondsAfterTheClose() {
+        assertUnknownAt(3_000, refusedFrom(500, false));
+    }
+
+    @Test
+    void oneThatHoldsTheBidIsAwaitedUntilNine() {
+        assertUnknownAt(9_000, refusedFrom(5_000, true));
+    }
+
+    @Test
+    void itsReceiptCountsAfterTheThirdSecondThoughTheRefusalsCameBefore() {
+        CompletableFuture<Fate> fate = refusedFrom(500, true);
+        runUntilAfterClose(5_000);
+        ManualTransport.Request first = client.requests.getFirst();
+        client.kept.getFirst().onAnswers(servers.receipts(Digest.ZERO, first.validator(), first.entries(), QUORUM));
+
+        assertThat(fate).isCompletedWithValueMatching(Fate.Acknowledged.class::isInstance);
+    }
+
+    private CompletableFuture<Fate> refusedFrom(long afterCloseMs, boolean withNotice) {
+        client.keeps = _ -> client.kept.isEmpty();
+        client.script = request -> Answers.all(
+                1,
+                new Answers.Refused(
+                        request.atMs() < CLOSE_MS + afterCloseMs ? Reason.BUSY : Reason.UNKNOWN_ACCOUNT, 100));
+        runUntilAfterClose(-100);
+        CompletableFuture<Fate> fate = client.send(entry());
+        client.runMs(20);
+        if (withNotice) {
+            client.kept.getFirst().onNotice();
+        }
+        return fate;
+    }
+
+    private void assertUnknownAt(long afterCloseMs, CompletableFuture<Fate> fate) {
+        runUntilAfterClose(afterCloseMs - 1);
+        assertThat(fate).isNotDone();
+        client.runMs(1);
+        assertThat(fate).isCompletedWithValue(new Fate.Unknown());
+    }
+
+    private void runUntilAfterClose(long ms) {
+        client.runMs(CLOSE_MS + ms - client.nowMs());
+    }
+
+    private Entries entry() {
+        Random random = new Random(1);
+        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+        Sealer.Draft draft = new Sealer.Draft(bidder, 0, new Money(5), new Money(9), Optional.empty());
+        return new Sealer(servers.cluster, Digest.ZERO).bids(List.of(draft), random);
+    }
+}
