@@ -128,9 +128,13 @@ class AccountsTest extends Market {
     }
 
     @Test
-    void aBidThatValidatorsTurnAwayForFundsStaysInDoubtUntilItIsTakenOrWithdrawn() throws IOException {
+    void aBidThatValidatorsTurnAwayForFundsStaysInDoubtUntilItIsTakenOrWithdrawn() throws Exception {
         open("kept");
         ok("bid place north 20 --deposit 2000");
+        CountedDeposits.await(
+                cluster.folder().cluster(),
+                name,
+                AccountFolder.open(folder.resolve(name)).keys().getFirst());
         Entries kept = storeUnsent(LARGE, 1, Optional.empty());
         Ran turnedAway = run("bid place south 20 --deposit 9000");
         assertThat(turnedAway.exit()).as(turnedAway.toString()).isEqualTo(Exit.UNAVAILABLE.code());
