@@ -4,6 +4,8 @@ import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.node.keys.KeyBackup;
 import gavel.node.keys.KeyFolder;
+import gavel.protocol.file.Drafts;
+import gavel.protocol.file.DurableFiles;
 import gavel.wire.Digest;
 import java.io.Console;
 import java.io.IOException;
@@ -78,6 +80,7 @@ final class Backups {
         @Override
         protected Exit run() throws IOException {
             KeyFolder keys = KeyFolder.open(config.readUnchecked().keys());
+            Drafts.removeAbandoned(DurableFiles.parent(out));
             KeyBackup.FORMAT.write(out, KeyBackup.of(keys, passphrase.read(true)));
             Moved moved = Moved.of(out, keys);
             print(moved, moved::write);

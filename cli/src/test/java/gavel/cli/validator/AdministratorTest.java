@@ -175,6 +175,11 @@ class AdministratorTest {
         Files.writeString(draft, "a ceremony's secrets");
         admin.holdCeremony(1, FOUNDERS, "--name grid --exchange " + EXCHANGE.verifyingKey());
         assertThat(draft).doesNotExist();
+
+        Path backupDraft = Files.writeString(folder.resolve(draft.getFileName()), "a backup");
+        Files.writeString(folder.resolve("phrase"), "long enough to be taken");
+        admin.ok("validator backup @1/a/validator-0.json --out @backup --passphrase-file @phrase");
+        assertThat(backupDraft).doesNotExist();
     }
 
     @Test
