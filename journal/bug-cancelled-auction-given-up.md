@@ -14,6 +14,8 @@ For an auction that was cancelled before the upgrade, any number of disks may be
 **Options that lost.** Treating earlier auctions like later ones: all processes start together after an upgrade, so with 8 archives the other 13 would each have hidden a whole copy.
 Being ready with a passing mark on one peer's word: a single liar could then have 8 processes marked at once, and they would never find 13 to copy from.
 
+An independent model tester also saw a refill take 0.7 s for each cancelled auction, even an empty one. Each step waited for the next heartbeat. Now an answer sets off the next.
+
 **Cost.** With 1 to 6 archives and so many peers down that fewer than 13 can give the auction, a new disk stays unready. It votes meanwhile. Bids that 2.0.0 left on no disk are gone.
 
 **Test.** `CancelledRefillTest`.

@@ -31,6 +31,7 @@ public final class CancelledLanes {
 
     private final Self self;
     private final LaneStore disk;
+    private final Runnable onWhole;
     private final Fetcher<BatchId> fetcher;
     private final Deque<BatchId> waiting = new ArrayDeque<>();
 
@@ -41,7 +42,8 @@ public final class CancelledLanes {
     private boolean stopped;
 
     /** @param certified verified certificates. The highest in each lane is stored, to be handed on */
-    public CancelledLanes(Self self, Digest auction, List<BatchCertificate> certified) {
+    public CancelledLanes(Self self, Digest auction, List<BatchCertificate> certified, Runnable onWhole) {
+        this.onWhole = onWhole;
         this.self = self;
         this.disk = new LaneStore(self.store(), auction);
         this.fetcher = new Fetcher<>(
@@ -115,6 +117,9 @@ public final class CancelledLanes {
         while (underWay < LANES_AT_ONCE && !waiting.isEmpty()) {
             underWay++;
             goOn(Optional.of(waiting.remove()));
+        }
+        if (isWhole()) {
+            onWhole.run();
         }
     }
 

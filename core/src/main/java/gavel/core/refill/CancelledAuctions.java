@@ -63,7 +63,7 @@ public final class CancelledAuctions {
             this.auction = auction;
             this.place = place;
             this.owed = owed;
-            this.copy = new CancelledCopy(self, auction);
+            this.copy = new CancelledCopy(self, auction, CancelledAuctions.this::advance);
         }
 
         boolean isEarlier() {
@@ -127,14 +127,7 @@ public final class CancelledAuctions {
 
     /** Called a few times a second. */
     public void tick() {
-        if (self.active()) {
-            works.values().stream()
-                    .filter(work -> work.copy.isFetching())
-                    .findFirst()
-                    .or(this::firstOwed)
-                    .or(() -> works.values().stream().min(Comparator.comparingLong(work -> work.dueNs)))
-                    .ifPresent(this::step);
-        }
+        advance();
         int done = firstOwed().map(work -> work.place).orElse(seen);
         if (done > checked) {
             checked = done;
@@ -190,6 +183,17 @@ public final class CancelledAuctions {
         }
     }
 
+    private void advance() {
+        if (self.active()) {
+            works.values().stream()
+                    .filter(work -> work.copy.isFetching())
+                    .findFirst()
+                    .or(this::firstOwed)
+                    .or(() -> works.values().stream().min(Comparator.comparingLong(work -> work.dueNs)))
+                    .ifPresent(this::step);
+        }
+    }
+
     private void step(Work work) {
         CancelledCopy copy = work.copy;
         long nowNs = self.host().monotonicNs();
@@ -201,6 +205,7 @@ public final class CancelledAuctions {
             if (copy.endIfWhole()) {
                 copied++;
                 onCopied(work);
+                advance();
             } else if (outOfPatience) {
                 copied++;
                 copy.stopFetching();
@@ -263,7 +268,10 @@ public final class CancelledAuctions {
         if (!work.isEarlier()) {
             Refill.ARCHIVED.put(self.store(), false, work.auction);
         }
-        self.store().afterSync(() -> work.owed = false);
+        self.store().afterSync(() -> {
+            work.owed = false;
+            advance();
+        });
     }
 
     private boolean haveEnoughAnswered(CancelledCopy copy) {

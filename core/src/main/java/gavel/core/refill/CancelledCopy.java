@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CancelledCopy {
     private final Self self;
     private final Digest auction;
+    private final Runnable onNews;
     private final BitSet told = new BitSet();
     private final BitSet archivedBy = new BitSet();
     private final BitSet checking = new BitSet();
@@ -28,7 +29,9 @@ final class CancelledCopy {
     private int fetchingFor;
     private int copiedFrom;
 
-    CancelledCopy(Self self, Digest auction) {
+    /** @param onNews runs when a peer has answered, and when the fetching has all that it sought */
+    CancelledCopy(Self self, Digest auction, Runnable onNews) {
+        this.onNews = onNews;
         this.self = self;
         this.auction = auction;
     }
@@ -72,7 +75,7 @@ final class CancelledCopy {
 
     void fetch() {
         fetchingFor = told();
-        lanes = new CancelledLanes(self, auction, List.copyOf(certified));
+        lanes = new CancelledLanes(self, auction, List.copyOf(certified), onNews);
     }
 
     /** Ends the fetching if it has all that it sought, and says whether it had. */
@@ -92,7 +95,10 @@ final class CancelledCopy {
 
     void onTips(int sender, Optional<CertificateBundle> tips) {
         if (!told.get(sender) && !checking.get(sender)) {
-            tips.ifPresentOrElse(bundle -> check(sender, bundle), () -> archivedBy.set(sender));
+            tips.ifPresentOrElse(bundle -> check(sender, bundle), () -> {
+                archivedBy.set(sender);
+                onNews.run();
+            });
         }
     }
 
@@ -113,6 +119,7 @@ final class CancelledCopy {
                 archivedBy.clear(sender);
                 certified.addAll(
                         CancelledLanes.highest(tips.certificates(cluster)).certificates(cluster));
+                onNews.run();
             }
         });
     }

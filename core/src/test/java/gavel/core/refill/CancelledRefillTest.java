@@ -118,6 +118,16 @@ class CancelledRefillTest {
         assertThat(shard.firstHasLeftItToArchives()).isFalse();
     }
 
+    @Test
+    void eachOfManyTakesAFewRoundTrips() {
+        IntStream.range(0, 20).forEach(number -> shard.listAndCancel("empty-" + number));
+        shard.replaceFirstDisk();
+        assertThat(shard.agenda.runUntil(
+                        Duration.ofSeconds(10), () -> shard.validator(1).self().active()))
+                .isTrue();
+        assertThat(shard.refillsWithin(Duration.ofSeconds(3))).isTrue();
+    }
+
     private void cancel() {
         shard.order(new Instruction.Cancel(shard.auction, "storm"));
     }

@@ -92,6 +92,15 @@ final class SmallShard {
         return shard;
     }
 
+    /** Lists another auction, and cancels it before any bid. */
+    void listAndCancel(String name) {
+        Listing listing = new Listing(name, Duration.ofHours(2).toNanos(), List.of(Listing.Lot.named("north")));
+        Digest id = listing.id(KEYS.cluster());
+        order(new Instruction.ListAuction(
+                listing, new Sealer(KEYS.cluster(), id).reserves(List.of(Money.ZERO), random)));
+        order(new Instruction.Cancel(id, "storm"));
+    }
+
     void bidAt(int validator) {
         validator(validator).submit(auction, bids(), new Sender(1, true), _ -> {});
     }
