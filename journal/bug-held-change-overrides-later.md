@@ -24,6 +24,8 @@ withdraws again as soon as it has compared.
 The first version let a change that was given again keep its stored bytes, and so its first revision. An independent model tester had a standby's change from in between override it.
 A change with no receipt is now sealed anew when it is asked for again. A replacement's receipt is looked up first, for a second at most, so that one which did arrive keeps its rank.
 
+That tester also pointed out that a liar could make an old change seem later with the receipt of a copy. A lookup now takes the earliest of its answers.
+
 **What lost.**
 
 | option | why not |
@@ -35,7 +37,8 @@ A change with no receipt is now sealed anew when it is asked for again. A replac
 | A longer revision | an entry has no spare bytes, and released clients and auditors refuse a new layout |
 
 **What stays.** If one copy has more changes to a bid on their way than steps pass before the other copy's, its last still has the higher revision. The same holds
-for as long as its clock is ahead, if no validator told it the time, and for clients that only count: 2.0.0 and the TypeScript client.
+for as long as its clock is ahead, if no validator told it the time, and for clients that only count: 2.0.0, and a TypeScript sealer that is not given the close.
+A program that only counts and does not compare can no longer override a change from the command line or the desk. Before, its first such change was void as well, and its second counted.
 
 **Cost.** A bid can always be changed 16,382 times, and 65,534 only from 25 days before the close. A process asks seven validators for the time before its first change, and
 at most once a minute after that. Bidding again on a lot after a withdrawal takes one more entry and one more round trip, after the new bid's receipt.

@@ -7,7 +7,7 @@ And the desk's *I mean it* for a cancelled listing that could not be compared al
 
 **Cause.** The cancelled listings were compared only if the folder itself knew one of the bids. That check also came before the check for slips, and one consent covers both.
 
-**Fix.** Every new bid has them compared. It needs `--force` on a lot where another copy placed and then changed a bid. Both errors list the slips that the same consent would allow.
+**Fix.** Every new bid has them compared. It needs `--force` on a lot where another copy changed a bid. Both errors list the slips that the same consent would allow.
 
 **Cost.** After a postponement, a folder's first new bid waits for one more comparison for each cancelled listing. One that is archived cannot be compared, and stops only bids that the folder knows from it.
 

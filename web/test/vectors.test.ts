@@ -84,6 +84,15 @@ test("each change names the original with a higher revision, whichever of its en
   );
 });
 
+test("a sealer that knows the close makes revisions that follow the clock", (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: 0 });
+  const dated = new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed), 3_600_000_000_000n);
+  const revision = () => Number.parseInt(bytesToHex(dated.withdrawal(entry).bytes.subarray(2, 4)), 16);
+  assert.deepEqual([revision(), revision()], [37_477, 37_478]);
+  t.mock.timers.tick(3_600_000);
+  assert.equal(revision(), 49_152);
+});
+
 test("a draft out of range is not sealed", () => {
   const draft = { lot: 0, amountCents: 1n, depositCents: 2n };
   const slips = [
@@ -146,6 +155,18 @@ test("the wait for a result outlasts an outage, and ends when a quorum does not 
     });
   };
   await assert.rejects(answering(0, 503, 404).result(auction), /status 404/);
+});
+
+test("one liar's 'not yet' does not keep it waiting for an auction that a quorum does not know", async () => {
+  let rounds = 0;
+  const client = new gavel.Client(cluster, (member) => async (_, path) => {
+    if (member === cluster.members[0] && path.includes("/result") && rounds++ === 0) {
+      return { status: 204, body: new Uint8Array() };
+    }
+    return { status: 404, body: new TextEncoder().encode("{}") };
+  });
+  await assert.rejects(client.result(auction));
+  assert.equal(rounds, 1);
 });
 
 test("a reader whose result is late waits on more validators than may fail", async (t) => {

@@ -55,8 +55,8 @@ export class Client {
   }
 
   /**
-   * Offers the entry to validators until it has a receipt or 2q - n refuse it for the same reason. A reason that can
-   * pass, such as a lack of funds, stands only if no validator may hold a copy. It is safe to repeat. Calls that are made together share a request.
+   * Offers the entry to validators until it has a receipt or 2q - n turn it away for the same reason. A reason that can
+   * pass, such as a lack of funds, leaves its fate unknown. It is safe to repeat. Calls that are made together share a request.
    */
   place(entry: Entry): Promise<Fate> {
     if (this.queued.size === 0) {
@@ -128,7 +128,7 @@ export class Client {
 
   /**
    * The first answer. Each validator is asked once: the next when one has no answer, and twice as many more when they
-   * are slow. It throws if all fail.
+   * are slow. It throws if none has one, and a quorum fail.
    */
   private first<T>(ask: (validator: Validator) => Promise<T | undefined>, patienceMs = PATIENCE_MS, atOnce = () => 1) {
     return new Promise<T | undefined>((resolve, reject) => {
@@ -164,7 +164,7 @@ export class Client {
         }
         if (unasked.length > 0) {
           timer = setTimeout(hedge, patienceMs);
-        } else if (errors.length === this.cluster.members.length) {
+        } else if (flying.size === 0 && errors.length >= this.cluster.quorum) {
           reject(new AggregateError(errors, `no validator gave an answer that verifies (${errors[0]})`));
         } else if (flying.size === 0) {
           resolve(undefined);

@@ -64,6 +64,12 @@ function short(bytes: Uint8Array, at: number): number {
   return new DataView(bytes.buffer, bytes.byteOffset).getUint16(at);
 }
 
+/** The least revision for a change that is made now, as the wire format gives it. */
+function revisionBefore(closeNs: bigint): number {
+  const leftS = Math.max(0, Number(closeNs) / 1e9 - Date.now() / 1e3);
+  return 49_152 - Math.floor(6_000 * Math.log1p(leftS / 600));
+}
+
 /** Makes one account's entries in one auction. It does not check them against the listing or the account's funds. */
 export class Sealer {
   readonly #seed: Uint8Array;
@@ -75,11 +81,13 @@ export class Sealer {
   readonly #revisions = new Map<Hex, number>();
   private readonly shard: number;
 
+  /** @param closeNs the auction's. With it, a change also outranks earlier ones that other senders have made */
   constructor(
     private readonly cluster: Cluster,
     private readonly auction: Hex,
     account: string,
     seed: Uint8Array,
+    private readonly closeNs?: bigint,
   ) {
     this.#seed = seed;
     this.#publicKey = ed25519.getPublicKey(seed);
@@ -132,8 +140,9 @@ export class Sealer {
     const bytes = this.own(latest);
     const named = bytesToHex(bytes.subarray(ORIGINAL_AT, U_AT));
     const original = named === ZERO_DIGEST ? latest.slot : named;
-    const revision = 1 + Math.max(short(bytes, REVISION_AT), this.#revisions.get(original) ?? 0);
-    check(revision <= MAX_SHORT, `a bid can be changed at most ${MAX_SHORT} times`);
+    const next = 1 + Math.max(short(bytes, REVISION_AT), this.#revisions.get(original) ?? 0);
+    const revision = this.closeNs === undefined ? next : Math.max(next, revisionBefore(this.closeNs));
+    check(revision <= MAX_SHORT, "this bid has been changed too often");
     this.#revisions.set(original, revision);
     return { original, revision };
   }

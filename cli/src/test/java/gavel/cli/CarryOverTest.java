@@ -93,6 +93,17 @@ class CarryOverTest extends Market {
     }
 
     @Test
+    void norFromOneThatSawOnlyAnEarlierAmount() throws IOException {
+        open("morning");
+        ok("bid place north 100");
+        Path old = copy();
+        ok("bid replace north 190");
+        ok("bid withdraw north");
+        postpone(LOTS);
+        assertThat(refused("bid place north 190 --account %s", old)).contains("another copy withdrew or replaced");
+    }
+
+    @Test
     void whoeverMayForceAnUncomparedListingIsToldOfTheSlipsThatWouldPassToo() throws IOException {
         open("warned");
         ok("bid place north 450 --force");

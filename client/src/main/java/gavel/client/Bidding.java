@@ -11,6 +11,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +72,7 @@ public final class Bidding {
         return fates;
     }
 
-    /** Asks 2q - n validators for receipts, without sending the entries. Each is Acknowledged, or else Unknown. */
+    /** Asks 2q - n validators for receipts, without sending the entries. Each is Acknowledged with the earliest, or else Unknown. */
     public CompletableFuture<List<Fate>> lookUp(Entries entries) {
         return Paging.inRuns(entries.count(), Limits.SLOTS, (from, to) -> {
             Entries run = entries.slice(from, to);
@@ -83,7 +84,8 @@ public final class Bidding {
                             .mapToObj(i -> views.stream()
                                     .map(view -> view.get(i))
                                     .filter(Fate.Acknowledged.class::isInstance)
-                                    .findFirst()
+                                    .min(Comparator.comparing(
+                                            fate -> fate.rank().orElseThrow()))
                                     .orElseGet(Fate.Unknown::new))
                             .toList());
         });

@@ -82,6 +82,20 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
+    void liarsCannotMakeAnEntrySeemLaterWithTheReceiptOfACopy() {
+        Entries bid = bids(1);
+        Answers first = servers.receipts(AUCTION, 1, bid, QUORUM);
+        Answers copy = servers.receipts(AUCTION, 2, bid, QUORUM);
+        servers.script = asked -> asked.reply(asked.turn() < LIARS ? copy : first);
+        Fate fate = network.client()
+                .bidding(AUCTION, Long.MAX_VALUE / 2, 0)
+                .lookUp(bid)
+                .join()
+                .getFirst();
+        assertThat(fate.rank().orElseThrow().lane().owner()).isEqualTo(1);
+    }
+
+    @Test
     void oneHonestRefusalDoesNotCompleteTheLiars() {
         servers.script = asked -> {
             if (asked.turn() > LIARS) {

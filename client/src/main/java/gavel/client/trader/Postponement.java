@@ -254,7 +254,7 @@ final class Postponement {
         return slips;
     }
 
-    /** A mistake for each new wish whose lot had a bid that only another copy of the folder placed, and then changed. */
+    /** A mistake for each new wish whose lot had a bid that another copy of the folder changed. It may be a form of that bid. */
     private List<String> changedElsewhere(List<AuctionInfo> run, List<Wish> wishes) {
         Set<String> lots = new HashSet<>();
         for (Bids listing : repeatsAny(run, wishes) ? compared(run, false) : comparedIfPossible(run)) {
@@ -262,8 +262,7 @@ final class Postponement {
             lots.addAll(old.<List<String>>locked(() -> old.foundCount() == 0
                     ? List.of()
                     : old.families().all().stream()
-                            .filter(family -> family.latestOwnBid().isEmpty()
-                                    && !family.foundChanges().isEmpty())
+                            .filter(family -> !family.foundChanges().isEmpty())
                             .map(family -> family.last().wish().lot())
                             .toList()));
         }
