@@ -169,6 +169,19 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void aDepositThatValidatorsHoldForAVoidChangeIsNotAskedForAgain() throws IOException {
+        open("void");
+        ok("bid place south 100 --deposit 6000");
+        Path old = copy();
+        ok("bid replace south 60 --deposit 70");
+        weather.withoutComparisons(() -> run("bid replace south 90 --account %s", old));
+        ok("bid list --account %s", old);
+        // This waits until the validators have counted it.
+        ok("account show");
+        ok("bid replace south 90 --deposit 6000 --account %s", old);
+    }
+
+    @Test
     void aWithdrawnBidIsInNoNewBidsWay() throws IOException {
         open("freed");
         ok("bid place south 100 --deposit 10000");

@@ -365,11 +365,22 @@ final class Family {
         return List.copyOf(byLink.values());
     }
 
-    /** The most that the family may hold. Of a bid and its replacements in doubt, only one will. */
+    /**
+     * The most that the family may hold. Of a bid and its replacements in doubt, only one will. Of changes with one revision,
+     * validators hold the largest deposit until the close.
+     */
     long heldCents() {
+        Sealed taken = store.foundCount() == 0
+                ? null
+                : last(entry -> store.receipt(entry).isPresent()).orElse(null);
         long most = 0;
         for (Sealed entry : members()) {
-            most = stands(entry) ? Math.max(most, entry.deposit().cents()) : most;
+            boolean holds = stands(entry)
+                    || (taken != null
+                            && !entry.equals(taken)
+                            && isTie(entry, taken)
+                            && store.receipt(entry).isPresent());
+            most = holds ? Math.max(most, entry.deposit().cents()) : most;
         }
         return most;
     }
