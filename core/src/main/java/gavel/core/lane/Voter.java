@@ -37,8 +37,8 @@ import java.util.stream.Gatherers;
  * Decides this process's votes and acks. It does not look at the signatures or proofs of bids.
  *
  * <ul>
- *   <li>A <i>vote</i> says that a batch and all below it are stored here. There is one for each place in a lane, and
- *       only once every record in the header is backed by a certificate.
+ *   <li>A <i>vote</i> says that a batch is stored here, with all below it down to one that is certified. There is one for
+ *       each place in a lane, and only once every record in the header is backed by a certificate.
  *   <li>An <i>ack</i> says that this process's report will hold the batch, at a stamp that its later votes come after.
  *       The stamp is the first of the header's aims that a certificate meets, once the clock has passed it. Voters whose
  *       certificates meet different aims agree a tick later, by the owner's record. If the lane stops without one, they
@@ -193,13 +193,14 @@ final class Voter {
         int height = lane.height();
         known.records.removeIf(lane.recorded()::reaches);
         Optional<Held> below = lane.certified(height);
-        if (height > 0 && below.filter(tip -> !tip.v1()).isEmpty()) {
+        if (lane.tip().flatMap(BatchCertificate::v1).isPresent()
+                || below.filter(Held::v1).isPresent()) {
             return;
         }
         for (int number = height + 1; number <= height + Lane.WINDOW; number++) {
             Optional<Held> next = lane.candidate(number);
             if (next.isEmpty()
-                    || !follows(next.get(), below)
+                    || !follows(lane, next.get(), below)
                     || replica.spares().hasRivalOf(next.get().id())) {
                 break;
             }
@@ -221,11 +222,19 @@ final class Voter {
         }
     }
 
-    private static boolean follows(Held batch, Optional<Held> below) {
+    /**
+     * A process that has been away need not fetch the tip first. It then cannot check where the count goes on, but any
+     * quorum has an honest validator that voted for the tip, and so can.
+     *
+     * @param below empty if the lane has no tip, or that is not held
+     */
+    private static boolean follows(Lane lane, Held batch, Optional<Held> below) {
         BatchHeader header = batch.header();
+        Optional<BatchId> parent = below.map(Held::id).or(() -> lane.tip().map(BatchCertificate::batch));
         return !batch.v1()
-                && header.parent().equals(below.map(it -> it.id().digest()).orElse(Digest.ZERO))
-                && header.first() == below.map(it -> it.header().end()).orElse(0);
+                && header.parent().equals(parent.map(BatchId::digest).orElse(Digest.ZERO))
+                && below.map(it -> header.first() == it.header().end())
+                        .orElse(parent.isPresent() || header.first() == 0);
     }
 
     /** A record can be neither earlier than a true stamp, nor later than an honest clock. */

@@ -28,9 +28,6 @@ class LastMomentsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a validator that has missed the rush must fetch all of a lane before it votes there",
-            withExceptions = AssertionError.class)
     void aValidatorThatReturnsVotesForANewBatchAtOnce() {
         Batch missed = first(bid(1));
         bench.certify(missed, 5);
@@ -72,7 +69,7 @@ class LastMomentsTest {
     @Test
     @ExpectedToFail(
             value =
-                    "if the quorum is lost at the close, a client is sent away after 8 s, and may have its receipt only with the result",
+                    "if the quorum is lost at the close, a client is sent away after 8 s, and must ask again once it returns",
             withExceptions = AssertionError.class)
     void aClientWaitsForItsReceiptUntilTheQuorumReturns() {
         bench.runUntil(CLOSE_MS - 100);

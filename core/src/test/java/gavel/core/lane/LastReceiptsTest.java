@@ -173,6 +173,17 @@ class LastReceiptsTest {
     }
 
     @Test
+    void aClientThatWasLetGoHasItsReceiptFromACutThatComesLate() {
+        bidAtTheLastMoment();
+        Batch last = bench.ownBatches().getFirst();
+        bench.run(60_000);
+        Reply again = lookUp(STRANGER, 1);
+        bench.logCut(tip(last, STAMP_MS));
+        bench.ack(last, STAMP_MS, 2, 3, 4);
+        again.assertReceipt(bid, STAMP_MS);
+    }
+
+    @Test
     void aDeadOwnersLastBatchGetsItsReceiptsHereWhileTheOpeningHasTheWorkers() {
         bench.propose(one);
         bench.runUntil(CLOSE_MS + 100);

@@ -84,6 +84,21 @@ class VotesTest {
     }
 
     @Test
+    void aboveATipThatItLacksABatchMustStillNameThatTip() {
+        bench.certify(one, 5);
+        assertThat(bench.propose(after(first(bid(2)), bid(1)))).isEmpty();
+    }
+
+    @Test
+    void aVoterOfTheTipChecksTheCountAboveItEvenAfterACrash() {
+        bench.propose(one);
+        Bench again = bench.restarted();
+        again.certify(one, 5);
+        assertThat(again.propose(batch(LANE, 2, 7, one.id().digest(), bid(1), 0, List.of())))
+                .isEmpty();
+    }
+
+    @Test
     void aReceiptsHeaderFitsNoBatch() {
         ReceiptHeader acked = ReceiptHeader.acknowledging(one.header(), one.id().digest(), ns(5));
         assertThat(acked.digest()).isNotEqualTo(recording(one, 5).id().digest());

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A quorum's word that they stored a batch, and every batch below it, before the close. The certificates of one tick
+ * A quorum's word that they stored a batch before the close, as a quorum did each batch below it. The certificates of one tick
  * share their votes, so they travel and are stored as a {@link CertificateBundle}.
  *
  * @param v1 in place of the votes, for a {@link BatchV1}

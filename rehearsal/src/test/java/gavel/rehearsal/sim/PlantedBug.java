@@ -115,7 +115,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("fork")
                     .in(
                             "core.lane.Voter",
-                            "if (next.isEmpty() || !follows(next.get(), below)) { break;",
+                            "if (next.isEmpty() || !follows(lane, next.get(), below) || replica.spares().hasRivalOf(next.get().id())) { break;",
                             "if (next.isEmpty() || next.get().v1()) { continue;"),
             bug(
                             "an aim acked with no certificate as early",

@@ -1,0 +1,17 @@
+# A validator that had been away fetched before it voted
+
+**Found by** the fault rehearsal `missed_rush`. With exactly 14 up, nobody got a receipt until the one that had returned voted.
+
+**Wrong guess.** The records said that it had to fetch all that it had missed. It needed only each lane's tip, but that came with up to 512 KB of older batches for each lane,
+after one or two rounds of repair, and behind the rest of the refill.
+
+**Cause.** A voter checked that a batch's count of entries goes on from its parent's, so it needed the parent's header.
+
+**Fix.** Above a certified tip that it lacks, a voter checks only that the batch names that tip. The quorum that certifies the new batch shares an honest validator with the one that
+certified the tip. That one holds the tip, also after a restart, and checks the count and the owner's room.
+
+**Cost.** The count now rests on the same bound as the rule against forks: fewer than 2q-n that lie or have lost a disk. Before, one honest voter was enough.
+
+**What is left.** The process must still start and recover before it votes. Results wait until it has every batch, since with exactly 14 up each chunk needs its share.
+
+**Tests.** `LastMomentsTest.aValidatorThatReturnsVotesForANewBatchAtOnce`, and in `VotesTest` `aboveATipThatItLacksABatchMustStillNameThatTip` and `aVoterOfTheTipChecksTheCountAboveItEvenAfterACrash`.
