@@ -30,7 +30,7 @@ With the fix that day has its result after 2.4 s. The oversized messages were sh
 Pruning in every event after the seal was tried first. A reply could then be forgotten before the close had looked at it. Saving only with the pruning
 failed `ClosingTest`, so a page after the seal has just the certificates that a report would rely on.
 
-**What is left.** While no cut comes, each liar's report can hold up to 4,096 certificates in the memory of a process that covers it.
+What liars could still cost after that is in [bug-reports-fill-heap.md](bug-reports-fill-heap.md) and [bug-liars-signatures.md](bug-liars-signatures.md).
 
 **Cost.** A report or cut with more than about 12 points in a lane that a peer lacks takes it another 100 ms for each 12.
 

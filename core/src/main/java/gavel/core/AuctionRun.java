@@ -111,6 +111,11 @@ final class AuctionRun {
         return opening;
     }
 
+    /** At most one auction is: from its close entry until its settlement. */
+    boolean isBeingOpened() {
+        return auction.closeEntry().isPresent() && !isSettled();
+    }
+
     boolean isSettled() {
         return auction.stage() == Stage.SETTLED;
     }

@@ -3,7 +3,9 @@ package gavel.core;
 import gavel.core.lane.Limits;
 import gavel.core.lane.Rooms;
 import gavel.core.lane.SharedHeap;
+import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -13,6 +15,9 @@ import java.util.stream.IntStream;
  * that is held. Batches are fetched from the top down, so an auction's size is known before it takes that memory.
  */
 final class HeapBudget {
+    /** A full shard is unlocked by then, and as long is left for the result.  */
+    private static final long OVERDUE_NS = Duration.ofSeconds(15).toNanos();
+
     private final Self self;
     private final Collection<AuctionRun> runs;
     private final Rooms rooms = new Rooms();
@@ -83,6 +88,11 @@ final class HeapBudget {
             }
 
             @Override
+            public int spare() {
+                return Math.max(0, left()) + Limits.slackIn(self.host().heapBytes());
+            }
+
+            @Override
             public Rooms rooms() {
                 return rooms;
             }
@@ -101,16 +111,20 @@ final class HeapBudget {
                 : 0;
     }
 
-    /** Whether the auction's close has come, and the peers that take part are no quorum. */
+    /**
+     * Whether the auction's close has come, and the peers that take part are no quorum. A liar may say that it does and give
+     * nothing, so an opening that is overdue needs this process too.
+     */
     private boolean isNeededToOpen(Digest auction) {
         long peers = self.liveness().living().stream()
                 .filter(it -> it != self.validator() && self.liveness().voting(it))
                 .count();
-        return peers < self.cluster().quorum()
-                && runs.stream()
-                        .anyMatch(run -> run.auction().id().equals(auction)
-                                && run.auction().listing().closeNs()
-                                        <= self.host().wallNs());
+        return runs.stream().filter(run -> run.auction().id().equals(auction)).anyMatch(run -> {
+            long sinceCloseNs = self.host().wallNs() - run.auction().listing().closeNs();
+            return peers < self.cluster().quorum()
+                    ? sinceCloseNs >= 0
+                    : sinceCloseNs >= OVERDUE_NS && run.auction().stage() == Stage.CLOSED;
+        });
     }
 
     /** No heap holds more than a full one, so one of those must go on whatever liars have got certified. */

@@ -1,6 +1,7 @@
 package gavel.core;
 
 import gavel.core.fetch.Congestion;
+import gavel.core.lane.SignatureAllowance;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -28,6 +29,7 @@ public final class Self {
     private final Liveness liveness;
     private final Congestion congestion;
     private final CloseTimes closeTimes;
+    private final SignatureAllowance signatures = new SignatureAllowance();
     private Boots boots;
     private boolean active;
     private long unackedNs;
@@ -68,6 +70,10 @@ public final class Self {
 
     public void receiptsTake(long ns) {
         receiptsTakeNs = ns;
+    }
+
+    public SignatureAllowance signatures() {
+        return signatures;
     }
 
     public Cluster cluster() {

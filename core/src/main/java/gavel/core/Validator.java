@@ -275,10 +275,16 @@ public final class Validator {
         return works() && !outgrown();
     }
 
-    /** With all of a cut in memory it helps to open that auction, though it may have no room for another bid. */
+    /**
+     * With all of a cut in memory it helps to open that auction, though it may have no room for another bid. The one that
+     * has its close entry must be such, since all others wait for it.
+     */
     private boolean opens() {
         return works()
-                && runs.values().stream().anyMatch(run -> run.lanes().firm().complete());
+                && runs.values().stream().anyMatch(run -> run.lanes().firm().complete())
+                && runs.values().stream()
+                        .allMatch(run ->
+                                !run.isBeingOpened() || run.lanes().firm().complete());
     }
 
     private boolean works() {

@@ -6,6 +6,7 @@ import gavel.core.lane.Limits;
 import gavel.core.lane.Sender;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
 import gavel.core.refill.Refill;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -26,6 +27,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,7 @@ class SmallHeapTest {
     private final Map<Integer, Validator> up = new TreeMap<>();
     private final List<Digest> auctions = new ArrayList<>();
     private final List<Fetched> fetches = new ArrayList<>();
+    private BiPredicate<Peer, Message> withheld = (_, _) -> false;
     private Optional<Digest> heldBack = Optional.empty();
 
     @BeforeEach
@@ -157,6 +160,39 @@ class SmallHeapTest {
 
         agenda.runFor(Duration.ofSeconds(45));
         assertThat(up.values()).allMatch(it -> it.results().published(today).isPresent());
+    }
+
+    @Test
+    void norDoesTheCutOfAnotherAuctionThatClosesWithIt() {
+        shrinkAllHeaps();
+        long closeNs = agenda.nowNs() + Duration.ofSeconds(25).toNanos();
+        Digest today = list(1, Duration.ofNanos(closeNs - agenda.nowNs()));
+        list(1, Duration.ofNanos(closeNs - agenda.nowNs()));
+        stop();
+        bid(today, LIMIT / 4);
+        list(AT_A_PINCH, Duration.ofHours(1));
+        start(SMALL, hosts.get(SMALL).disk, false);
+        agenda.runFor(Duration.ofSeconds(5));
+        hosts.get(3).crash();
+        start(3, VirtualHost.emptyDisk(), false);
+        shrinkAllHeaps();
+
+        agenda.runFor(Duration.ofNanos(closeNs - agenda.nowNs()).plusSeconds(10));
+        assertThat(up.get(1).results().published(today)).isPresent();
+    }
+
+    @Test
+    void norDoesALiarThatSaysItHelpsToOpenIt() {
+        shrinkAllHeaps();
+        Digest today = list(1, Duration.ofSeconds(15));
+        stop();
+        bid(today, LIMIT / 4);
+        list(AT_A_PINCH, Duration.ofHours(1));
+        start(SMALL, hosts.get(SMALL).disk, false);
+        withheld = (from, message) -> from.validator() == 3 && message instanceof OpeningMessage;
+
+        agenda.runFor(Duration.ofSeconds(35));
+        assertThat(up.get(1).results().published(today)).isPresent();
     }
 
     @Test
@@ -311,6 +347,9 @@ class SmallHeapTest {
     }
 
     private void send(Peer from, Peer to, Message message) {
+        if (withheld.test(from, message)) {
+            return;
+        }
         if (from.validator() == SMALL && message instanceof LaneMessage.Fetch fetch) {
             if (heldBack.equals(Optional.of(fetch.auction()))) {
                 return;

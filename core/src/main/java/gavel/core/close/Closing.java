@@ -3,6 +3,7 @@ package gavel.core.close;
 import gavel.core.Self;
 import gavel.core.Table;
 import gavel.core.lane.Lanes;
+import gavel.core.lane.Limits;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.api.Reason;
 import gavel.protocol.close.Cut;
@@ -115,7 +116,8 @@ public final class Closing {
 
     public void onSealed(int sender, Report report) {
         if (!finished
-                && report.claims().points().size() <= Cut.MAX_LANES
+                && report.claims().points().size()
+                        <= Limits.pointsInAReport(self.cluster().size())
                 && isSignedBy(sender, report, Report.statement(auction, report.claims()))) {
             if (seals.putIfAbsent(sender, report) == null) {
                 SEALS.put(self.store(), report, auction, sender);

@@ -134,6 +134,7 @@ final class CutMaker {
             return;
         }
         heldBack = Math.max(0, heldBack - 1);
+        tips.makeRoom(reports.values().stream().map(Reported::backing).toList());
         reports.forEach((sender, reported) -> reported.backing().ask(sender));
         unattested.forEach((sender, waiting) -> waiting.backing.ask(sender));
         if (hasProposed && !submitted) {

@@ -1,27 +1,30 @@
 package gavel.core.lane;
 
 import gavel.core.Host;
+import gavel.core.Self;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.close.Cut;
 import java.time.Duration;
 import java.util.Arrays;
 
-/** How much of this process's attention each peer has left in the current second. */
+/** How much of this process's attention each peer has left in one auction in the current second. */
 final class Allowances {
     private static final long WINDOW_NS = Duration.ofSeconds(1).toNanos();
 
     private final Host host;
+    private final SignatureAllowance signatures;
     private final int[] spent;
     private long windowStartNs;
 
-    Allowances(Host host, int validators) {
-        this.host = host;
-        this.spent = new int[validators + 1];
+    Allowances(Self self) {
+        this.host = self.host();
+        this.signatures = self.signatures();
+        this.spent = new int[self.cluster().size() + 1];
         this.windowStartNs = host.monotonicNs();
     }
 
     /** What a message takes to look at, in entries. */
-    static int cost(LaneMessage message) {
+    private static int cost(LaneMessage message) {
         return switch (message) {
             case LaneMessage.Tick tick ->
                 tick.batch().map(batch -> batch.entries().count()).orElse(0)
@@ -46,9 +49,19 @@ final class Allowances {
         return Cut.MAX_LANES + cut.points().size();
     }
 
-    /** Charges for a message with this many entries, or says that it should be dropped. */
+    /** Charges for a message, or says that it should be dropped. */
+    boolean spend(int validator, LaneMessage message) {
+        long nowNs = host.monotonicNs();
+        return signatures.spend(validator, message, nowNs) && spend(validator, cost(message), nowNs);
+    }
+
+    /** The same for work that counts as this many entries. */
     boolean spend(int validator, int entries) {
-        if (host.monotonicNs() - windowStartNs >= WINDOW_NS) {
+        return spend(validator, entries, host.monotonicNs());
+    }
+
+    private boolean spend(int validator, int entries, long nowNs) {
+        if (nowNs - windowStartNs >= WINDOW_NS) {
             windowStartNs = host.monotonicNs();
             Arrays.fill(spent, 0);
         }
@@ -62,5 +75,6 @@ final class Allowances {
     /** For a peer that sent something which no honest one would. */
     void exhaust(int validator) {
         spent[validator] = Limits.ENTRIES_PER_SECOND;
+        signatures.forged(validator, host.monotonicNs());
     }
 }

@@ -14,8 +14,10 @@ import java.util.stream.Stream;
 final class Evidence {
     private final Map<LaneId, Stamps<BatchCertificate>> byLane = new TreeMap<>();
 
-    void add(BatchCertificate certificate) {
-        byLane.computeIfAbsent(certificate.batch().lane(), _ -> new Stamps<>()).add(certificate);
+    /** Says whether it was news. */
+    boolean add(BatchCertificate certificate) {
+        return byLane.computeIfAbsent(certificate.batch().lane(), _ -> new Stamps<>())
+                .add(certificate);
     }
 
     void addAll(Evidence more) {

@@ -196,6 +196,9 @@ public final class Inheritance {
                 .filter(i -> verdicts.get(i).getAsBoolean())
                 .mapToObj(news::get)
                 .toList();
+        if (signed.size() < news.size()) {
+            self.signatures().forged(peer, self.host().monotonicNs());
+        }
         for (Promise promise : signed) {
             if (replica.mayOpen(promise.batch().lane())) {
                 replica.promise(promise);

@@ -41,6 +41,7 @@ public final class Lanes {
     private final BooleanSupplier open;
     private final Runnable onCertified;
     private final List<Peer> others;
+    private final SharedHeap heap;
     private final Replica replica;
     private final Allowances allowances;
     private final Ticker ticker;
@@ -87,8 +88,9 @@ public final class Lanes {
         this.onCertified = onCertified;
         this.settledNs = self.host().monotonicNs() - BETWEEN_SETTLES_NS;
         this.others = Fetcher.others(self);
+        this.heap = heap;
         this.replica = new Replica(self, auction.get().id(), heap);
-        this.allowances = new Allowances(self.host(), self.cluster().size());
+        this.allowances = new Allowances(self);
         this.ticker = new Ticker(self, new Steps());
         this.inbox = new TickInbox(self, listing, replica, allowances);
         this.voter = new Voter(self, replica, listing.closeNs(), this::isStalled, this::wakeAfter);
@@ -116,7 +118,7 @@ public final class Lanes {
 
     /** What the close needs to know of the lanes. */
     public Tips tips() {
-        return new Tips(replica, repair, inbox, auction.get().listing().closeNs());
+        return new Tips(replica, repair, inbox, heap, auction.get().listing().closeNs());
     }
 
     public Deposits deposits() {
@@ -164,7 +166,7 @@ public final class Lanes {
 
     /** Charges the sender for a message, or says that it should be dropped. */
     public boolean affords(int sender, LaneMessage message) {
-        return allowances.spend(sender, Allowances.cost(message));
+        return allowances.spend(sender, message);
     }
 
     /** Takes any message of the lanes but those of the close, and a fetch, which the store answers. */

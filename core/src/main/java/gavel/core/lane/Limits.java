@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.core.Self;
+import gavel.protocol.close.Cut;
 import java.time.Duration;
 
 /** What dishonest validators and bidders can make a process hold. Every validator must have the same. */
@@ -13,6 +14,9 @@ public final class Limits {
 
     /** A lot's name, reserve and result take about as much memory as so many entries. */
     public static final int ENTRIES_PER_LOT = 1;
+
+    /** A certificate with 14 full lists of batches takes about as much memory as so many entries. */
+    static final int ENTRIES_PER_CERTIFICATE = 64;
 
     /** An owner opens one lane in an auction for each boot in which it takes a bid. */
     public static final int LANES_PER_OWNER = 32;
@@ -28,6 +32,9 @@ public final class Limits {
 
     /** The same, with those that it takes over from its peers after a start. */
     static final int INHERITED_CLAIMS_PER_OWNER = 2 * CLAIMS_PER_OWNER;
+
+    /** An owner that has so many in its own lanes, where each kill may leave some, takes no more entries. */
+    static final int OWN_CLAIMS = 512;
 
     /** How far past the vote clock's floor an aim is acked. That much a recovering process takes on a peer's bare word. */
     static final long AIM_PAST_FLOOR_NS = Duration.ofMillis(100).toNanos();
@@ -49,6 +56,16 @@ public final class Limits {
     private static final int PREPARED_CHUNK_BYTES = 800 << 10;
 
     private Limits() {}
+
+    /**
+     * No honest report has more points. A quorum's honest voters are over half of all honest ones, so a liar has under
+     * twice its lanes certified. An owner's records in flight add to its own claims.
+     */
+    public static int pointsInAReport(int validators) {
+        return Math.max(
+                Cut.MAX_LANES,
+                validators * (2 * LANES_PER_OWNER + INHERITED_CLAIMS_PER_OWNER) + OWN_CLAIMS + 2 * Lane.WINDOW);
+    }
 
     /** The shard's limit, or less for a process whose heap could not open that many. */
     public static int entriesIn(long heapBytes) {

@@ -69,7 +69,9 @@ final class Proposer {
 
     /** How many more entries this validator's lanes can ever take. */
     int roomLeft() {
-        return replica.mayOpen(id) ? replica.roomLeft(id.owner()) - keptForChanges(self) : 0;
+        return replica.mayOpen(id) && replica.claimsOn(id.owner()) < Limits.OWN_CLAIMS
+                ? replica.roomLeft(id.owner()) - keptForChanges(self)
+                : 0;
     }
 
     /** The last of the {@link #roomLeft}, which no new bid may take. */

@@ -10,6 +10,11 @@ public interface SharedHeap {
 
     Rooms rooms();
 
+    /** The memory that nothing else needs, in entries. */
+    default int spare() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Whether this owner's stored batches are read into memory. */
     default boolean loads(int owner) {
         return true;

@@ -15,10 +15,11 @@ import gavel.protocol.lane.Votes;
 import gavel.protocol.quorum.Checks;
 import gavel.wire.MerkleTree;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The peers' batches and votes since this process's last tick. Their signatures are checked together. */
 final class TickInbox {
@@ -27,7 +28,7 @@ final class TickInbox {
 
     private record Arrival(int sender, LaneMessage.Tick tick) {}
 
-    private record Check(int sender, BooleanSupplier verdict, Runnable take) {}
+    private record Check(int sender, boolean isVote, Function<Checks, BooleanSupplier> verdict, Runnable take) {}
 
     private final Self self;
     private final Listing listing;
@@ -60,27 +61,43 @@ final class TickInbox {
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */
     void drain() {
-        Checks checks = new Checks(self.cluster());
-        List<Check> votes = new ArrayList<>();
-        List<Check> batches = new ArrayList<>();
+        List<Check> checks = new ArrayList<>();
         for (Arrival arrival : waiting) {
-            int sender = arrival.sender();
-            LaneMessage.Tick tick = arrival.tick();
-            for (Votes list : tick.votes()) {
-                BooleanSupplier verdict = list.validator() == sender
-                        ? list.check(replica.auction(), self.shard(), checks)
-                        : Checks.FAILED;
-                votes.add(new Check(sender, verdict, () -> replica.votes().add(list)));
-            }
-            tick.batch().ifPresent(batch -> batches.add(check(sender, batch, checks)));
+            arrival.tick().votes().forEach(list -> checks.add(check(arrival.sender(), list)));
+        }
+        for (Arrival arrival : waiting) {
+            arrival.tick().batch().ifPresent(batch -> checks.add(check(arrival.sender(), batch)));
         }
         waiting.clear();
-        Stream.concat(votes.stream(), batches.stream())
-                .filter(check -> !check.verdict().getAsBoolean())
-                .forEach(check -> allowances.exhaust(check.sender()));
-        votes.forEach(TickInbox::take);
+        List<Check> sound = sound(checks);
+        sound.stream().filter(Check::isVote).forEach(check -> check.take().run());
         replica.countVotes();
-        batches.forEach(TickInbox::take);
+        sound.stream()
+                .filter(check -> !check.isVote())
+                .forEach(check -> check.take().run());
+    }
+
+    /** Once a sender has forged a signature, the rest of its are left unchecked. */
+    private List<Check> sound(List<Check> all) {
+        List<Check> sound = new ArrayList<>();
+        BitSet forgers = new BitSet();
+        for (int from = 0; from < all.size(); from += SignatureAllowance.AT_ONCE) {
+            List<Check> some = all.subList(from, Math.min(from + SignatureAllowance.AT_ONCE, all.size())).stream()
+                    .filter(check -> !forgers.get(check.sender()))
+                    .toList();
+            Checks together = new Checks(self.cluster());
+            List<BooleanSupplier> verdicts =
+                    some.stream().map(check -> check.verdict().apply(together)).toList();
+            for (int i = 0; i < some.size(); i++) {
+                if (verdicts.get(i).getAsBoolean()) {
+                    sound.add(some.get(i));
+                } else {
+                    forgers.set(some.get(i).sender());
+                }
+            }
+        }
+        forgers.stream().forEach(allowances::exhaust);
+        return sound;
     }
 
     /** Takes a batch that is wanted, or that its owner has signed, unless it is malformed or has no place. */
@@ -111,17 +128,25 @@ final class TickInbox {
                         List.of(), List.of(), old.previous().stream().toList()));
     }
 
-    private Check check(int sender, Batch batch, Checks checks) {
-        Promise promise = batch.promise();
-        BatchId id = promise.batch();
-        BooleanSupplier verdict =
-                id.lane().owner() == sender ? promise.check(replica.auction(), self.shard(), checks) : Checks.FAILED;
-        return new Check(sender, verdict, () -> take(batch, id, batch.entries().tree()));
+    private Check check(int sender, Votes list) {
+        return new Check(
+                sender,
+                true,
+                checks -> list.validator() == sender
+                        ? list.check(replica.auction(), self.shard(), checks)
+                        : Checks.FAILED,
+                () -> replica.votes().add(list));
     }
 
-    private static void take(Check check) {
-        if (check.verdict().getAsBoolean()) {
-            check.take().run();
-        }
+    private Check check(int sender, Batch batch) {
+        Promise promise = batch.promise();
+        BatchId id = promise.batch();
+        return new Check(
+                sender,
+                false,
+                checks -> id.lane().owner() == sender
+                        ? promise.check(replica.auction(), self.shard(), checks)
+                        : Checks.FAILED,
+                () -> take(batch, id, batch.entries().tree()));
     }
 }

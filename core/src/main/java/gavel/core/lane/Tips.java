@@ -26,7 +26,10 @@ public final class Tips {
         private final Deque<Claim> unseen;
 
         /** None for a peer's cut, which this process never has to show. */
-        private final Optional<Evidence> evidence;
+        private Optional<Evidence> evidence;
+
+        /** How many of those certificates only this keeps in memory. */
+        private int kept;
 
         private Backing(Cut points, Optional<Evidence> evidence) {
             this.points = points;
@@ -73,21 +76,32 @@ public final class Tips {
             if (!replica.backs(point)) {
                 return false;
             }
-            evidence.ifPresent(kept ->
-                    replica.lane(point.lane()).certificates().of(point.number()).ifPresent(kept::add));
+            Lane lane = replica.lane(point.lane());
+            evidence.ifPresent(all -> lane.certificates().of(point.number()).ifPresent(certificate -> {
+                kept += all.add(certificate) && !lane.reliesOn(certificate) ? 1 : 0;
+            }));
             return true;
+        }
+
+        private void startOver() {
+            evidence = evidence.map(_ -> new Evidence());
+            kept = 0;
+            unseen.clear();
+            unseen.addAll(points.claims());
         }
     }
 
     private final Replica replica;
     private final Repair repair;
     private final TickInbox inbox;
+    private final SharedHeap heap;
     private final long closeNs;
 
-    Tips(Replica replica, Repair repair, TickInbox inbox, long closeNs) {
+    Tips(Replica replica, Repair repair, TickInbox inbox, SharedHeap heap, long closeNs) {
         this.replica = replica;
         this.repair = repair;
         this.inbox = inbox;
+        this.heap = heap;
         this.closeNs = closeNs;
     }
 
@@ -113,6 +127,22 @@ public final class Tips {
                 reports.stream()
                         .flatMap(report -> report.points.claims().stream())
                         .toList());
+    }
+
+    /**
+     * Forgets the certificates behind the dearest reports, until the rest fit the heap. A liar's report may look like any
+     * other, so those are asked for again. That cannot keep smaller ones from a cut.
+     */
+    public void makeRoom(Collection<Backing> reports) {
+        int excess =
+                reports.stream().mapToInt(report -> report.kept).sum() - heap.spare() / Limits.ENTRIES_PER_CERTIFICATE;
+        for (Backing report :
+                reports.stream().sorted(Comparator.comparingInt(it -> -it.kept)).toList()) {
+            if (excess > 0 && report.kept > Limits.INHERITED_CLAIMS_PER_OWNER) {
+                excess -= report.kept;
+                report.startOver();
+            }
+        }
     }
 
     public Backing backingOfReport(Cut points) {

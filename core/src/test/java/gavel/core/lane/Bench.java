@@ -76,6 +76,31 @@ final class Bench {
     /** The room that each validator's lanes take in other auctions. */
     IntUnaryOperator takenElsewhere = _ -> 0;
 
+    /** The memory that nothing else needs, in entries. */
+    int spare = Integer.MAX_VALUE;
+
+    final SharedHeap heap = new SharedHeap() {
+        @Override
+        public int takenElsewhere(int owner) {
+            return takenElsewhere.applyAsInt(owner);
+        }
+
+        @Override
+        public int spare() {
+            return spare;
+        }
+
+        @Override
+        public Rooms rooms() {
+            return rooms;
+        }
+
+        @Override
+        public boolean isExhausted() {
+            return false;
+        }
+    };
+
     private int ticksTold;
     private int ticksAnswered;
 
@@ -101,29 +126,7 @@ final class Bench {
             ledger.apply(List.of(Order.sign(CLUSTER, ALL.exchange(), 1, instruction)));
         }
         auction = ledger.auction(AUCTION).orElseThrow();
-        lanes = new Lanes(
-                self,
-                () -> auction,
-                this::isOpen,
-                this::heldCents,
-                new SharedHeap() {
-                    @Override
-                    public int takenElsewhere(int owner) {
-                        return takenElsewhere.applyAsInt(owner);
-                    }
-
-                    @Override
-                    public Rooms rooms() {
-                        return rooms;
-                    }
-
-                    @Override
-                    public boolean isExhausted() {
-                        return false;
-                    }
-                },
-                () -> {},
-                this::onCertified);
+        lanes = new Lanes(self, () -> auction, this::isOpen, this::heldCents, heap, () -> {}, this::onCertified);
         closing = new Closing(self, AUCTION, ns(CLOSE_MS), lanes, cutsSubmitted::add);
         lanes.inheritance().inherit(memories);
         self.activate();

@@ -16,8 +16,12 @@ import static gavel.core.lane.Batches.recording;
 import static gavel.core.lane.Batches.tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.ManualHost;
+import gavel.core.TestCluster;
 import gavel.core.Threshold;
+import gavel.core.close.Closing;
 import gavel.core.message.LaneMessage;
+import gavel.protocol.Roster;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
@@ -27,12 +31,17 @@ import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Stamp;
+import gavel.protocol.lane.Tip;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A liar keeps genuine certificates of old batches, and shows them when they cost most. */
 class HoardedCertificatesTest {
@@ -125,6 +134,61 @@ class HoardedCertificatesTest {
         assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
 
         assertThat(askFrom(1)).startsWith(new Stamp(3, ns(3)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void thoseBehindALargeReportAreKeptOnlyIfTheHeapHasRoomAndNeverHoldUpTheCut(boolean hasRoom) {
+        List<Batch> lane = lane(LANE, IN_A_MESSAGE);
+        bench.spare = Limits.ENTRIES_PER_CERTIFICATE * (hasRoom ? lane.size() : lane.size() / 2);
+        bench.runUntil(CLOSE_MS + 200);
+        report(
+                2,
+                new Cut(lane.stream()
+                        .map(batch -> tip(batch, batch.header().number()))
+                        .toList()));
+        report(3, cut(tip(first(new LaneId(3, 1), Entries.NONE), 1)));
+        report(4, cut(tip(first(new LaneId(4, 1), Entries.NONE), 1)));
+        bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane), false));
+        bench.run(500);
+        for (int peer : List.of(3, 4)) {
+            bench.hear(
+                    peer,
+                    new LaneMessage.Certified(
+                            AUCTION, certificate(first(new LaneId(peer, 1), Entries.NONE), 1), false));
+        }
+        report(1, cut());
+        bench.run(1_000);
+
+        assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
+        assertThat(askFrom(1).size() == lane.size()).isEqualTo(hasRoom);
+    }
+
+    @Test
+    void anOwnerWithManyClaimsOnItsDeadLanesTakesNoMoreEntries() {
+        Replica replica = new Replica(bench.self, AUCTION, bench.heap);
+        Proposer proposer = new Proposer(bench.self, replica);
+        for (int number = 1; number <= Limits.OWN_CLAIMS; number++) {
+            assertThat(proposer.roomLeft()).isPositive();
+            replica.claim(new Claim(new LaneId(1, 7), number, ns(number)));
+        }
+        assertThat(proposer.roomLeft()).isZero();
+    }
+
+    @Test
+    void theFullestHonestReportOfTheLargestClusterIsTakenAndOneCutCoversAllSuch() {
+        TestCluster largest = TestCluster.of(Roster.MAX_VALIDATORS, 21, 1);
+        int points = Roster.MAX_VALIDATORS * (2 * Limits.LANES_PER_OWNER + Limits.INHERITED_CLAIMS_PER_OWNER)
+                + Limits.OWN_CLAIMS;
+        Cut claims = new Cut(IntStream.rangeClosed(1, points)
+                .mapToObj(number -> new Tip(LANE, number, Digest.ZERO, number))
+                .toList());
+        Closing closing = new Closing(largest.self(1, new ManualHost()), AUCTION, ns(CLOSE_MS), bench.lanes, _ -> {});
+
+        closing.onSealed(2, new Report(claims, largest.vote(2, Report.statement(AUCTION, claims), 0)));
+        assertThat(closing.hasSealed(2)).isTrue();
+        assertThat(Roster.MAX_VALIDATORS * Limits.pointsInAReport(Roster.MAX_VALIDATORS))
+                .isLessThan(Cut.MAX_POINTS);
     }
 
     @Test

@@ -21,11 +21,11 @@ import java.util.TreeMap;
  * @param points by lane and then by number. A lane's last is its tip, and those before it have no digest
  */
 public record Cut(List<Tip> points) {
-    /** Voters let an owner have few lanes and claims, so no honest report comes near this. */
+    /** Voters let an owner have few lanes, so no honest report or cut comes near this. */
     public static final int MAX_LANES = 4096;
 
     /** As many as the reports of every validator could need. */
-    public static final int MAX_POINTS = 32 * MAX_LANES;
+    public static final int MAX_POINTS = 48 * MAX_LANES;
 
     public Cut {
         points = List.copyOf(points);

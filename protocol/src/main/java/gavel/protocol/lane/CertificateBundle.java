@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 
 /**
  * Certificates that share their votes.
@@ -18,6 +20,8 @@ import java.util.function.BooleanSupplier;
  */
 public record CertificateBundle(List<Votes> votes, List<Quorum> quorums, List<CertifiedHeader> v1) {
     public static final CertificateBundle EMPTY = new CertificateBundle(List.of(), List.of(), List.of());
+
+    private static final int VOTES_AT_ONCE = 256;
 
     /** One certificate, as positions among the bundle's votes. */
     public record Quorum(BatchId batch, List<Integer> positions) {}
@@ -72,11 +76,22 @@ public record CertificateBundle(List<Votes> votes, List<Quorum> quorums, List<Ce
                 return false;
             }
         }
-        Checks checks = new Checks(cluster);
-        List<BooleanSupplier> verdicts = new ArrayList<>();
-        votes.forEach(list -> verdicts.add(list.check(auction, shard, checks)));
-        v1.forEach(certified -> verdicts.add(certified.checkBatch(auction, shard, checks)));
-        return Checks.all(verdicts).getAsBoolean();
+        return allPass(cluster, votes, VOTES_AT_ONCE, (list, checks) -> list.check(auction, shard, checks))
+                && allPass(
+                        cluster,
+                        v1,
+                        VOTES_AT_ONCE / Roster.MAX_VALIDATORS,
+                        (header, checks) -> header.checkBatch(auction, shard, checks));
+    }
+
+    /** A forgery makes a batch of checks ten times as slow, so it stops at the first batch that has one. */
+    private static <T> boolean allPass(
+            Cluster cluster, List<T> signed, int atOnce, BiFunction<T, Checks, BooleanSupplier> check) {
+        return signed.stream().gather(Gatherers.windowFixed(atOnce)).allMatch(some -> {
+            Checks checks = new Checks(cluster);
+            return Checks.all(some.stream().map(one -> check.apply(one, checks)).toList())
+                    .getAsBoolean();
+        });
     }
 
     private List<Votes> voters(Quorum quorum) {
