@@ -12,7 +12,11 @@
 | --- | --- |
 | the second cell has three digits and cents, where the first has none | `1,200.00` |
 | it is `00` or `000`, or an amount with a leading zero | `12,00`, `1,000`, `1,050` |
+| only the second cell has a euro sign | `1,200€` |
 | another row of the file leaves cells off | `north,980` above `south,1,200` |
+
+An independent model tester then had 250.00 credited for `wind,98,250.00,150.00` under `account,balance,amount,note`, since the fix looked only at columns that are read.
+Any column before a value now counts. But `north,50,120.00,300` under `lot,mw,reserve,deposit` is ordinary, so there other rows must have cents in that column, or leave cells off.
 
 **What cannot be told.** `north,12,50` under `lot,amount,deposit`, in a file whose rows are all whole, is byte for byte what a spreadsheet saves for 12 and 50.
 Refusing it would refuse the most ordinary file there is, so it is read as two cells.

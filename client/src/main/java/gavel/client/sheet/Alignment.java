@@ -1,5 +1,6 @@
 package gavel.client.sheet;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,12 @@ final class Alignment {
             "(?i)(€|EUR)? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(\\.[0-9]+)?) ?(€|EUR)?");
 
     /** Two whole numbers are also what the most ordinary row holds. These are odd as two, and usual as one. */
-    private static final Pattern LIKELY_ONE_AMOUNT = Pattern.compile("[^,]*,([0-9]{3}\\.[0-9]+|000?)[^0-9.]*");
+    private static final Pattern LIKELY_ONE_AMOUNT =
+            Pattern.compile("[^,]*,([0-9]{3}\\.[0-9]+|000?)[^0-9.]*|(?i)[^,€R]*,.*(€|EUR)");
 
     private static final Pattern HAS_CENTS = Pattern.compile("\\.[0-9]");
 
+    private static final Pattern ENDS_IN_CENTS = Pattern.compile("[0-9][.,][0-9]{2}[^0-9]*$");
     private static final Pattern FIGURE = Pattern.compile("[^ 0-9]*[0-9][^ ]*( [^ ]+)?");
 
     private final char separator;
@@ -34,6 +37,7 @@ final class Alignment {
     private final int closedWidth;
 
     private final boolean hasShortRows;
+    private final BitSet columnsWithCents = new BitSet();
 
     Alignment(
             char separator,
@@ -50,6 +54,9 @@ final class Alignment {
                 && body.stream().anyMatch(line -> line.cells().size() > headings.size());
         this.closedWidth = Math.max(headings.size(), onlyRowsAreClosed ? named + 1 : 0);
         this.hasShortRows = body.stream().anyMatch(line -> missing(line) > 0);
+        body.forEach(line -> IntStream.range(0, line.cells().size())
+                .filter(i -> ENDS_IN_CENTS.matcher(line.cell(i).text()).find())
+                .forEach(columnsWithCents::set));
     }
 
     /** For faults that explain why a line cannot be read. */
@@ -124,9 +131,7 @@ final class Alignment {
     }
 
     private Optional<String> splitAmount(Grid.Line line, Row row) {
-        int last = row.values().stream().mapToInt(Integer::intValue).max().orElse(0);
-        return IntStream.rangeClosed(0, last)
-                .filter(i -> row.amounts().containsKey(i) || !row.values().contains(i))
+        return splittable(row)
                 .mapToObj(i -> joined(line, i))
                 .filter(SPLIT_AMOUNT.asMatchPredicate())
                 .findFirst();
@@ -137,21 +142,34 @@ final class Alignment {
      * from a sound one: the look of the amount, or another row that leaves cells off.
      */
     private Optional<String> splitAmountThatFillsTheRow(Grid.Line line, Row row) {
-        return row.amounts().keySet().stream()
-                .sorted()
+        return splittable(row)
                 .filter(i -> SPLIT_AMOUNT.matcher(joined(line, i)).matches()
                         && !HAS_CENTS.matcher(line.cell(i).text()).find())
-                .filter(i -> hasShortRows
-                        || LIKELY_ONE_AMOUNT.matcher(joined(line, i)).matches()
-                        || (row.amounts().containsKey(i + 1)
-                                && line.cell(i + 1).text().matches("0[0-9].*")))
+                .filter(i -> hasSecondSign(line, row, i))
                 .filter(i -> {
                     Map<String, Integer> shifted = new HashMap<>(columns);
                     shifted.replaceAll((_, column) -> column <= i ? column : column + 1);
                     return reads.test(new Row(line, shifted));
                 })
-                .map(i -> joined(line, i))
+                .mapToObj(i -> joined(line, i))
                 .findFirst();
+    }
+
+    /** A column that is not read may hold hours or megawatts, so there other rows must show that it holds amounts. */
+    private boolean hasSecondSign(Grid.Line line, Row row, int first) {
+        boolean looksLikeOne = LIKELY_ONE_AMOUNT.matcher(joined(line, first)).matches()
+                || (row.amounts().containsKey(first + 1)
+                        && line.cell(first + 1).text().matches("0[0-9].*"));
+        return row.amounts().containsKey(first)
+                ? looksLikeOne || hasShortRows
+                : looksLikeOne && (hasShortRows || columnsWithCents.get(first));
+    }
+
+    /** The columns in which an amount with a comma would change what the row says. */
+    private static IntStream splittable(Row row) {
+        int last = row.values().stream().mapToInt(Integer::intValue).max().orElse(0);
+        return IntStream.rangeClosed(0, last)
+                .filter(i -> row.amounts().containsKey(i) || !row.values().contains(i));
     }
 
     private static String joined(Grid.Line line, int first) {

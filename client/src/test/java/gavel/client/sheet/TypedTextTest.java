@@ -35,6 +35,8 @@ class TypedTextTest {
             lot,amount,note/b,5.00,rent/a,€1,200.50       | row 3: "€1,200.50" may be one amount or two
             lot,amount,deposit,reference/a,1,200.00,      | "1,200.00" may be one amount or two
             lot,amount,deposit,reference/a,90,2,500.00    | "2,500.00" may be one amount or two
+            lot,amount,note/a,1,200€                      | "1,200€" may be one amount or two
+            lot,sum,amount,note/b,5.00,1,x/a,98,250.00,15 | row 3: "98,250.00" may be one amount or two
             lot,amount,note/a,12,000                      | "12,000" may be one amount or two
             lot,amount,note/a,12,00 €                     | "12,00 €" may be one amount or two
             lot,amount,deposit/a,1,050                    | "1,050" may be one amount or two
@@ -58,6 +60,8 @@ class TypedTextTest {
             lot,amount,deposit/a,"1,200.00",           | a 1200.00 -
             lot,amount,reference/a,98,001              | a 98.00 -
             lot,hour,amount,deposit/a,7,150.00,500.00  | a 150.00 500.00
+            lot,mw,amount,deposit/a,2.5,1,2/b,50,120.00,300 | a 1.00 2.00 b 120.00 300.00
+            lot,amount,deposit/a,12 €,50 €             | a 12.00 50.00
             deposit,amount,lot/9,100.00,a              | a 100.00 9.00
             lot,note,amount,balance/a,March,98         | a 98.00 -
             lot;amount;note;deposit/a;98;March         | a 98.00 -
