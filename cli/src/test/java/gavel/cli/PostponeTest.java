@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -137,7 +139,7 @@ class PostponeTest extends Market {
                         new Instruction.Cancel(auction().id(), "Dew"),
                         new Instruction.ListAuction(
                                 late, new Sealer(keys, late.id(keys)).reserves(List.of(Money.ZERO), new Random(1))))
-                .map(attempt -> Order.sign(keys, cluster.folder().exchange(), Times.nowNs(), attempt))
+                .map(PostponeTest::signNow)
                 .toList();
         assertThat(refused(
                         "exchange postpone %s --name dew --close %s --earlier --reason Dew",
@@ -147,6 +149,29 @@ class PostponeTest extends Market {
         assertThat(arrive(onTheirWay.getFirst())).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
         ok("exchange cancel dew --reason Done");
         assertThat(arrive(onTheirWay.getLast())).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
+    }
+
+    @Test
+    void soDoesOneThatIsTakenForARepeatInAFolderWithoutNotes() throws Exception {
+        open("frost");
+        ok("exchange postpone %s --name frost --close +2h --reason One", file("lots", LOTS));
+        Order onItsWay = signNow(new Instruction.Cancel(auction().id(), "Two"));
+        Files.createDirectory(folder.resolve("bare"));
+        assertThat(refused("exchange postpone %s --name frost --close +3h --reason Two", file("bare/lots", LOTS)))
+                .contains("already postponed");
+
+        assertThat(arrive(onItsWay)).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
+        ok("exchange cancel frost --reason Done");
+    }
+
+    private static Order signNow(Instruction attempt) {
+        Cluster keys = cluster.folder().cluster();
+        long height = withCluster(client -> IntStream.rangeClosed(1, keys.size())
+                .mapToLong(validator ->
+                        Futures.await(client.reader().status(validator, 0)).logHeight())
+                .max()
+                .orElseThrow());
+        return Order.sign(keys, cluster.folder().exchange(), Times.nowNs(), new Order.After(height, attempt));
     }
 
     private static Outcome arrive(Order order) throws Exception {

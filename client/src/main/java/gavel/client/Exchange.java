@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 /** Gives the exchange's orders. Each is safe to give again. Thread-safe. */
 public final class Exchange {
     private static final int HOLDER_PATIENCE_S = 4;
+    private static final int HEIGHT_PATIENCE_S = 2;
 
     private record Said(Outcome outcome, boolean proven) {}
 
@@ -70,7 +71,17 @@ public final class Exchange {
 
     /** Gives the cancellation to every validator, so that they hold it even while they lack a quorum. */
     public Cancellation cancel(Digest auction, String reason) {
-        Order order = sign(new Instruction.Cancel(auction, reason));
+        Instruction cancel = new Instruction.Cancel(auction, reason);
+        // Without a quorum there is no height to sign, and only its date can say which orders it follows.
+        CompletableFuture<Order> signed = client.answersWithoutQuorum() > 0
+                ? CompletableFuture.completedFuture(sign(cancel))
+                : height().orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS)
+                        .handleAsync(
+                                (height, failure) -> sign(failure == null ? new Order.After(height, cancel) : cancel));
+        return new Cancellation(Futures.then(signed.copy(), this::send), Futures.then(signed.copy(), this::holders));
+    }
+
+    private CompletableFuture<Cancellation.Holders> holders(Order order) {
         Call call = Call.post(Urls.CANCELLATIONS, Wire.encode(order));
         var answers = IntStream.rangeClosed(1, cluster.size())
                 .mapToObj(validator -> client.call(validator, 0, call)
@@ -79,10 +90,10 @@ public final class Exchange {
                         .orTimeout(HOLDER_PATIENCE_S, TimeUnit.SECONDS)
                         .exceptionally(_ -> Optional.empty()))
                 .toList();
-        return new Cancellation(send(order), Futures.map(Futures.all(answers), all -> {
+        return Futures.map(Futures.all(answers), all -> {
             List<Boolean> said = all.stream().flatMap(Optional::stream).toList();
             return new Cancellation.Holders(said.size(), Collections.frequency(said, true));
-        }));
+        });
     }
 
     /**
@@ -130,7 +141,8 @@ public final class Exchange {
      * validators already hold.
      */
     public CompletableFuture<Outcome> drop(Instruction.Drop drop) {
-        // A cancellation is compared by date, so a fast clock here would shut out the later ones of other machines.
+        // A cancellation that is given without a quorum is compared by date, so a fast clock here would shut out the
+        // later ones of other machines.
         return Futures.then(
                 client.reader().clockNs(),
                 clockNs -> Futures.then(

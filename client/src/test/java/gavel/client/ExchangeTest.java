@@ -11,9 +11,11 @@ import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.log.OrderReply;
+import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,26 @@ class ExchangeTest extends OnScriptedCluster {
                         order(asked -> asked.reply(new Replies.Height(40)), new Outcome.Refused(Refusal.TOO_OLD, "")))
                 .withMessageContaining("whether it took effect is not known")
                 .matches(failure -> !failure.isRefusal());
+    }
+
+    /** The client gives up on a height that is slow to come, so only a quick answer shows anything. */
+    @Test
+    void aCancellationSignsTheHeightIfItComes() {
+        servers.script = asked -> asked.reply(
+                switch (asked.path()) {
+                    case Urls.HEIGHT -> new Replies.Height(40);
+                    case Urls.CANCELLATIONS -> new Replies.Holding(true);
+                    default -> new OrderReply(new Outcome.Repeated(), Optional.empty());
+                });
+        Exchange exchange = network.client().exchange(servers.exchange);
+        assertThat(IntStream.range(0, 10)
+                        .mapToObj(_ -> {
+                            servers.heard.clear();
+                            Futures.await(exchange.cancel(Digest.ZERO, "storm").outcome());
+                            return signed();
+                        })
+                        .anyMatch(new Order.After(40, new Instruction.Cancel(Digest.ZERO, "storm"))::equals))
+                .isTrue();
     }
 
     private void order(ScriptedCluster.Script height, Outcome unproved) {

@@ -73,7 +73,8 @@ final class AuctionOrders {
          * For a refusal that depends on the time or on the ledger. An earlier attempt may have passed that check and still
          * be on its way, and a refusal that the ledger has not seen would not end it.
          */
-        final IllegalArgumentException refusal(Client client, String why, List<Digest> cancellations) {
+        final IllegalArgumentException refusal(Client client, String why) {
+            List<Digest> cancellations = mayHaveCancelled(client, name);
             try {
                 for (Digest auction : cancellations) {
                     var _ = Futures.await(client.exchange(key()).drop(Instruction.Drop.cancellations(auction)));
@@ -84,7 +85,11 @@ final class AuctionOrders {
                         Exit.UNAVAILABLE,
                         why + ". An earlier attempt, if there was one, may still take effect: " + e.getMessage());
             }
-            return new IllegalArgumentException(why);
+            return new IllegalArgumentException(
+                    mayHaveCancelled(client, name).containsAll(cancellations)
+                            ? why
+                            : why
+                                    + ". But it has ended just now, perhaps by an earlier attempt: see 'gavel auction list'");
         }
 
         @Override
@@ -102,8 +107,7 @@ final class AuctionOrders {
                 throw refusal(
                         client,
                         "the close at %s has passed: the validators' clocks say %s"
-                                .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))),
-                        mayHaveCancelled(client, name));
+                                .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
             }
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
             makeWay(client, listing, reserves, fromNow);
@@ -167,7 +171,7 @@ final class AuctionOrders {
             Digest id = listing.id(client.cluster());
             if (all.stream()
                     .anyMatch(auction -> auction.hasEnded() && auction.id().equals(id))) {
-                throw refusal(client, "these lots were listed with this close before: choose another close", List.of());
+                throw refusal(client, "these lots were listed with this close before: choose another close");
             }
             if (!old.id().equals(id)) {
                 if (fromNow) {
@@ -178,8 +182,7 @@ final class AuctionOrders {
                             client,
                             ("nothing was changed: %s is earlier than the present close at %s. If you mean to cancel"
                                             + " every bid and close sooner, add --earlier")
-                                    .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())),
-                            List.of());
+                                    .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())));
                 }
                 if (cancel(client, old, reason)) {
                     note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
@@ -219,8 +222,7 @@ final class AuctionOrders {
                                             latest.name(),
                                             latest.hasEnded()
                                                     ? "has ended since"
-                                                    : "closes at " + Words.time(latest.closeNs())),
-                            List.of());
+                                                    : "closes at " + Words.time(latest.closeNs())));
                 }
             }
         }

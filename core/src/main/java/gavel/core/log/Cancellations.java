@@ -76,13 +76,14 @@ final class Cancellations {
 
     /** Whether a held cancellation must come before this block. */
     boolean precede(Body body) {
-        return held.keySet().stream().anyMatch(auction -> mayClose(body, auction) || drops(body, auction));
+        return held.keySet().stream().anyMatch(auction -> mayClose(body, auction) || overtakes(body, auction));
     }
 
     /** The exchange may have been told that a held cancellation is certain. */
-    private static boolean drops(Body body, Digest auction) {
+    private boolean overtakes(Body body, Digest auction) {
+        Digest topic = Instruction.Drop.cancellations(auction).topic();
         return body.order()
-                .filter(order -> order.instruction().equals(Instruction.Drop.cancellations(auction)))
+                .filter(order -> order.instruction().topic().equals(topic) && !canCancel(order))
                 .isPresent();
     }
 

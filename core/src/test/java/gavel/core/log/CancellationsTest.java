@@ -90,6 +90,26 @@ class CancellationsTest {
     }
 
     @Test
+    void norDoesAnAttemptThatWasDroppedBeforeIt() {
+        net.log(1).submit(market.order(Instruction.Drop.cancellations(market.id("day"))));
+        net.msUntilHeight(2);
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        Order fresh = Order.sign(
+                market.keys.cluster(),
+                market.keys.exchange(),
+                cancel.issuedNs(),
+                new Order.After(2, cancel.instruction()));
+        List<Boolean> held = new ArrayList<>();
+        IntStream.of(5, 6, 7).forEach(validator -> net.log(validator).holdCancellation(fresh, held::add));
+        net.msUntil(() -> held.size() == 3);
+        assertThat(held).containsOnly(true);
+
+        net.logs().forEach(log -> log.submit(cancel));
+        net.msUntil(() -> net.log(2).ledger().decided(cancel).isPresent());
+        assertThat(stage(net.log(2))).isEqualTo(Stage.CANCELLED);
+    }
+
+    @Test
     void aLockedCloseGoesThroughAndNobodyClaimsToHoldIt() {
         net.lose = packet -> packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT;
         closeEverywhere();
