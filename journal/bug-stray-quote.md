@@ -16,5 +16,6 @@ Lines of any width now count, and so does the header. A sound note of several li
 
 **So was the third.** Another independent model tester credited one account with the next one's 2,000.00: taking the quotes out also split a sound `"Wind, Inc."`, so that line did not read as a row.
 Now only the cells of several lines are split. A line also counts as a row if it has the header's width and a figure, so a second mistake in it does not hide the first.
+That refused an address of two lines, as a further tester showed, so such a line's first cell must also be one word.
 
 **Test.** `TypedTextTest.aQuoteThatTakesInOtherRowsIsRefused`.

@@ -82,11 +82,12 @@ final class Alignment {
         }
     }
 
-    /** A line with a mistake of its own is a row too, if it has the header's width and a figure. */
+    /** A line with a mistake of its own is a row too, if it has the header's width, a word and then a figure. */
     private Stream<Grid.Line> swallowed(Grid.Line line) {
         return line.unquoted().stream()
                 .filter(inner -> reads.test(new Row(inner, columns))
                         || (inner.cells().size() >= named
+                                && !inner.cell(0).text().contains(" ")
                                 && inner.cells().stream()
                                         .skip(1)
                                         .map(Grid.Cell::text)

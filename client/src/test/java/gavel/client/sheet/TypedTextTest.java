@@ -62,6 +62,7 @@ class TypedTextTest {
             lot,hour,amount,deposit/a,7,150.00,500.00  | a 150.00 500.00
             lot,mw,amount,deposit/a,2.5,1,2/b,50,120.00,300 | a 1.00 2.00 b 120.00 300.00
             lot,amount,deposit/a,12 €,50 €             | a 12.00 50.00
+            lot,amount,note/a,98,"AG/Dock 1, 24E, Kiel"  | a 98.00 -
             deposit,amount,lot/9,100.00,a              | a 100.00 9.00
             lot,note,amount,balance/a,March,98         | a 98.00 -
             lot;amount;note;deposit/a;98;March         | a 98.00 -
