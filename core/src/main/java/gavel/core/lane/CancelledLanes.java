@@ -3,26 +3,34 @@ package gavel.core.lane;
 import gavel.core.Host;
 import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.message.HoldingsMessage.LastTips;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
+import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
+import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.StoredBatch;
 import gavel.wire.Digest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 
 /** Copies every batch under some certificates to the disk, from the top of each lane down. It keeps none in memory. */
 public final class CancelledLanes {
@@ -38,11 +46,17 @@ public final class CancelledLanes {
     /** For each batch that is sought, the peers that have said that they lack it. */
     private final Map<BatchId, BitSet> lackedBy = new HashMap<>();
 
+    private final Set<BatchId> uncertified = new TreeSet<>();
+
     private int underWay;
     private boolean stopped;
 
-    /** @param certified verified certificates. The highest in each lane is stored, to be handed on */
-    public CancelledLanes(Self self, Digest auction, List<BatchCertificate> certified, Runnable onWhole) {
+    /**
+     * @param certified verified certificates. The highest in each lane is stored, to be handed on
+     * @param offered batches with no certificate, to be copied unless q-1 peers lack them, which shows that they had no receipt
+     */
+    public CancelledLanes(
+            Self self, Digest auction, List<BatchCertificate> certified, Set<BatchId> offered, Runnable onWhole) {
         this.onWhole = onWhole;
         this.self = self;
         this.disk = new LaneStore(self.store(), auction);
@@ -51,14 +65,43 @@ public final class CancelledLanes {
         underWay++;
         self.host().work(Host.Priority.BACKGROUND, () -> withStored(certified), page -> {
             disk.put(page);
-            page.certificates().certificates(self.cluster()).forEach(tip -> waiting.add(tip.batch()));
+            uncertified.addAll(offered);
+            for (BatchCertificate tip : page.certificates().certificates(self.cluster())) {
+                waiting.add(tip.batch());
+                uncertified.removeIf(
+                        batch -> batch.lane().equals(tip.batch().lane()) && batch.number() <= tip.number());
+            }
+            waiting.addAll(uncertified);
             self.store().afterSync(this::endOne);
         });
     }
 
-    /** The highest certificate that the disk has in each lane. For any thread. */
-    public static CertificateBundle tips(Cluster cluster, LaneStore disk) {
-        return highest(stored(cluster, disk));
+    /** What the disk has at the top of each lane. For any thread. */
+    public static LastTips tips(Cluster cluster, LaneStore disk) {
+        List<Promise> withBids = new ArrayList<>();
+        CertificateBundle certificates = highest(stored(cluster, disk, batch -> {
+            if (batch.entries().count() > 0) {
+                withBids.add(batch.promise());
+            }
+        }));
+        return new LastTips(
+                disk.auction(), Optional.of(certificates), above(certificates.certificates(cluster), withBids));
+    }
+
+    /** Those that are next above these tips, in as many lanes as an owner may have. */
+    public static List<Promise> above(List<BatchCertificate> tips, Collection<Promise> offered) {
+        Map<LaneId, Integer> heights = new TreeMap<>();
+        tips.forEach(tip -> heights.merge(tip.batch().lane(), tip.number(), Math::max));
+        Map<Integer, Integer> taken = new TreeMap<>();
+        List<Promise> above = new ArrayList<>();
+        for (Promise promise : offered) {
+            BatchId batch = promise.batch();
+            if (batch.number() == heights.getOrDefault(batch.lane(), 0) + 1
+                    && taken.merge(batch.lane().owner(), 1, Integer::sum) <= Limits.LANES_PER_OWNER) {
+                above.add(promise);
+            }
+        }
+        return above;
     }
 
     public boolean isWhole() {
@@ -79,15 +122,24 @@ public final class CancelledLanes {
         }
         said.set(sender, reply.batches().isEmpty());
         Cluster cluster = self.cluster();
+        boolean alone = uncertified.contains(reply.asked());
+        if (alone && said.cardinality() >= cluster.quorum() - 1) {
+            lackedBy.remove(reply.asked());
+            fetcher.drop(reply.asked());
+            endOne();
+            return;
+        }
         fetcher.onReply(
                 reply.asked(),
                 self.shardPeers().get(sender - 1),
                 Host.Priority.BACKGROUND,
-                () -> Repair.chained(cluster, reply),
+                () -> Repair.chained(cluster, reply).map(batches -> alone ? batches.subList(0, 1) : batches),
                 batches -> {
                     lackedBy.remove(reply.asked());
                     batches.forEach(fetched -> disk.put(fetched.batch(), fetched.id()));
-                    self.store().afterSync(() -> goOn(below(batches.getLast().batch())));
+                    self.store()
+                            .afterSync(
+                                    () -> goOn(below(batches.getLast().batch()).filter(_ -> !alone)));
                 });
     }
 
@@ -103,7 +155,7 @@ public final class CancelledLanes {
             BatchId top = next.get();
             self.host().work(Host.Priority.BACKGROUND, () -> disk.descend(top, 1, READ_BYTES), held -> {
                 if (!held.isEmpty()) {
-                    goOn(below(held.getLast()));
+                    goOn(below(held.getLast()).filter(_ -> !uncertified.contains(top)));
                 } else if (!stopped) {
                     lackedBy.put(top, new BitSet());
                     fetcher.want(top);
@@ -124,17 +176,32 @@ public final class CancelledLanes {
     }
 
     private LaneStore.Page withStored(List<BatchCertificate> certified) {
-        List<BatchCertificate> all = stored(self.cluster(), disk);
+        List<BatchCertificate> all = stored(self.cluster(), disk, _ -> {});
         all.addAll(certified);
         long last =
                 disk.pages().stream().mapToLong(LaneStore.Page::sequence).max().orElse(0);
         return new LaneStore.Page(LaneStore.Page.wholeAfter(last), highest(all), List.of(), 0);
     }
 
-    private static List<BatchCertificate> stored(Cluster cluster, LaneStore disk) {
+    /** A store of version 1 has a batch's certificate in the next batch. {@code visitor} sees those batches. */
+    private static List<BatchCertificate> stored(Cluster cluster, LaneStore disk, Consumer<BatchV1> visitor) {
         List<BatchCertificate> certificates = new ArrayList<>();
         disk.pages().forEach(page -> certificates.addAll(page.certificates().certificates(cluster)));
         disk.scanTipsV1(tip -> certificates.add(BatchCertificate.of(cluster, tip)));
+        Map<LaneId, List<CertifiedHeader>> carried = new TreeMap<>();
+        disk.scanBatchesV1(batch -> {
+            batch.previous()
+                    .ifPresent(below -> carried.computeIfAbsent(batch.signed().lane(), _ -> new ArrayList<>())
+                            .add(below));
+            visitor.accept(batch);
+        });
+        // A batch's digest does not cover the votes that it carries, so a liar may have served it with false ones.
+        carried.values()
+                .forEach(lane -> lane.reversed().stream()
+                        .filter(below -> new CertificateBundle(List.of(), List.of(), List.of(below))
+                                .verify(cluster, disk.auction(), below.header().shard()))
+                        .findFirst()
+                        .ifPresent(tip -> certificates.add(BatchCertificate.of(cluster, tip))));
         return certificates;
     }
 

@@ -156,6 +156,10 @@ public record LaneStore(Store store, Digest auction) {
         BATCHES.scan(store, visitor::accept, auction, owner);
     }
 
+    void scanBatchesV1(Consumer<BatchV1> visitor) {
+        BATCHES_V1.scan(store, visitor, auction);
+    }
+
     void scanTipsV1(Consumer<CertifiedHeader> visitor) {
         TIPS_V1.scan(store, visitor, auction);
     }

@@ -3,6 +3,7 @@ package gavel.core.message;
 import gavel.core.recovery.Boot;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.CertificateBundle;
+import gavel.protocol.lane.Promise;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
 import java.util.List;
@@ -22,9 +23,13 @@ public sealed interface HoldingsMessage extends Message {
     @Tag(167)
     record AskLastTips(Digest auction) implements HoldingsMessage {}
 
-    /** The sender's highest certificate in each lane, or none if it has archived the auction. */
+    /**
+     * The sender's highest certificate in each lane, or none if it has archived the auction.
+     *
+     * @param above the batches of version 1 just above those. Such a batch had its receipts before anyone stored its certificate
+     */
     @Tag(168)
-    record LastTips(Digest auction, Optional<CertificateBundle> tips) implements HoldingsMessage {
+    record LastTips(Digest auction, Optional<CertificateBundle> tips, List<Promise> above) implements HoldingsMessage {
         @Override
         public boolean bulk() {
             return true;

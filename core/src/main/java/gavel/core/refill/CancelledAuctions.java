@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -154,17 +155,22 @@ public final class CancelledAuctions {
                 .afterSync(() -> self.host()
                         .work(
                                 Host.Priority.BACKGROUND,
-                                () -> Optional.of(disk)
-                                        .filter(_ -> !isArchived(auction))
-                                        .map(_ -> CancelledLanes.tips(cluster, disk)),
+                                () -> isArchived(auction)
+                                        ? new LastTips(auction, Optional.empty(), List.of())
+                                        : CancelledLanes.tips(cluster, disk),
                                 tips -> {
                                     serving.clear(sender);
-                                    self.send(sender, new LastTips(auction, tips));
+                                    self.send(sender, tips);
                                 }));
     }
 
     public void onTips(int sender, LastTips message) {
-        work(message.auction()).ifPresent(work -> work.copy.onTips(sender, message.tips()));
+        work(message.auction()).ifPresent(work -> {
+            // Elsewhere only a liar would offer batches that have no certificate.
+            long upgradedAt = log.ledger().upgradedAt();
+            boolean isOld = upgradedAt == 0 || log.ledger().ended(work.place).endedAt() < upgradedAt;
+            work.copy.onTips(sender, message.tips(), isOld ? message.above() : List.of());
+        });
     }
 
     public void onBatches(int sender, LaneMessage.Batches batches) {

@@ -8,12 +8,17 @@ import gavel.core.message.HoldingsMessage.AskLastTips;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchCertificate;
+import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.CertificateBundle;
+import gavel.protocol.lane.Promise;
+import gavel.protocol.quorum.Checks;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the peers' highest certificates in one cancelled auction, and fetches the batches under them. */
@@ -25,6 +30,7 @@ final class CancelledCopy {
     private final BitSet archivedBy = new BitSet();
     private final BitSet checking = new BitSet();
     private final List<BatchCertificate> certified = new ArrayList<>();
+    private final Set<BatchId> uncertified = new TreeSet<>();
     private @Nullable CancelledLanes lanes;
     private int fetchingFor;
     private int copiedFrom;
@@ -75,7 +81,7 @@ final class CancelledCopy {
 
     void fetch() {
         fetchingFor = told();
-        lanes = new CancelledLanes(self, auction, List.copyOf(certified), onNews);
+        lanes = new CancelledLanes(self, auction, List.copyOf(certified), new TreeSet<>(uncertified), onNews);
     }
 
     /** Ends the fetching if it has all that it sought, and says whether it had. */
@@ -93,9 +99,9 @@ final class CancelledCopy {
         lanes = null;
     }
 
-    void onTips(int sender, Optional<CertificateBundle> tips) {
+    void onTips(int sender, Optional<CertificateBundle> tips, List<Promise> above) {
         if (!told.get(sender) && !checking.get(sender)) {
-            tips.ifPresentOrElse(bundle -> check(sender, bundle), () -> {
+            tips.ifPresentOrElse(bundle -> check(sender, bundle, above), () -> {
                 archivedBy.set(sender);
                 onNews.run();
             });
@@ -108,19 +114,34 @@ final class CancelledCopy {
         }
     }
 
-    private void check(int sender, CertificateBundle tips) {
+    private void check(int sender, CertificateBundle tips, List<Promise> above) {
         Cluster cluster = self.cluster();
         int shard = self.shard();
         checking.set(sender);
-        self.host().work(Host.Priority.BACKGROUND, () -> tips.verify(cluster, auction, shard), sound -> {
-            checking.clear(sender);
-            if (sound) {
-                told.set(sender);
-                archivedBy.clear(sender);
-                certified.addAll(
-                        CancelledLanes.highest(tips.certificates(cluster)).certificates(cluster));
-                onNews.run();
-            }
-        });
+        self.host()
+                .work(
+                        Host.Priority.BACKGROUND,
+                        () -> Optional.of(tips)
+                                .filter(_ -> tips.verify(cluster, auction, shard))
+                                .map(_ -> CancelledLanes.above(tips.certificates(cluster), above).stream()
+                                        .filter(promise -> cluster.has(
+                                                        promise.batch().lane().owner())
+                                                && promise.check(auction, shard, new Checks(cluster))
+                                                        .getAsBoolean())
+                                        .map(Promise::batch)
+                                        .toList()),
+                        sound -> {
+                            checking.clear(sender);
+                            sound.ifPresent(signed -> take(sender, tips, signed));
+                        });
+    }
+
+    private void take(int sender, CertificateBundle tips, List<BatchId> above) {
+        Cluster cluster = self.cluster();
+        told.set(sender);
+        archivedBy.clear(sender);
+        certified.addAll(CancelledLanes.highest(tips.certificates(cluster)).certificates(cluster));
+        uncertified.addAll(above);
+        onNews.run();
     }
 }

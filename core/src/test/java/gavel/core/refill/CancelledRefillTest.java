@@ -6,6 +6,7 @@ import gavel.core.message.HoldingsMessage;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Instruction;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -34,8 +35,8 @@ class CancelledRefillTest {
     void aProcessThatHasYetToGetThemSaysSoAndALiarHidesNone() {
         cancel();
         shard.toFirst = (from, message, deliver) -> deliver.accept(
-                from == 2 && message instanceof HoldingsMessage.LastTips(var auction, var _)
-                        ? new HoldingsMessage.LastTips(auction, Optional.of(CertificateBundle.EMPTY))
+                from == 2 && message instanceof HoldingsMessage.LastTips(var auction, var _, var _)
+                        ? new HoldingsMessage.LastTips(auction, Optional.of(CertificateBundle.EMPTY), List.of())
                         : message);
         shard.loss = (from, _, message) -> from > 2 && message instanceof HoldingsMessage.LastTips;
         shard.replaceFirstDisk();
@@ -134,8 +135,8 @@ class CancelledRefillTest {
 
     private void sayArchived(IntPredicate peers) {
         shard.toFirst = (from, message, deliver) -> deliver.accept(
-                peers.test(from) && message instanceof HoldingsMessage.LastTips(var auction, var _)
-                        ? new HoldingsMessage.LastTips(auction, Optional.empty())
+                peers.test(from) && message instanceof HoldingsMessage.LastTips(var auction, var _, var _)
+                        ? new HoldingsMessage.LastTips(auction, Optional.empty(), List.of())
                         : message);
     }
 }
