@@ -15,6 +15,9 @@ If a batch, an opening, a page or a part of the index is missing, it deletes tha
 
 **Cost.** One reading of those auctions after the upgrade. Until it has found a hole, the process is ready with it, as it was under 1.2.0.
 
+**Still open.** An independent model tester deleted single keys. A block's body now comes back too. A listing, a seal or a checkpoint's page that is lost apart from the writes around it does not,
+and I had no time to try. `OldHolesTest.aLostListingComesBack` is expected to fail.
+
 **Power cuts on the present store** were tried too, and showed no bug. A preloaded library noted what each write replaced and when it was synced. After killing all four validators under load,
 a script lost or tore the unsynced sectors, cut the files' lengths, undid unsynced changes of folders and lowered `writes.synced`. Many cuts came at a close or during a start.
 After 60 such cuts of a process, each of 8,677 entries with a receipt was where it belonged, and no store was called damaged. With the log's syncs ignored as a control, the stores reported the loss and the cluster stuck.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores of 1.2.0 that have lost a write and kept later ones, as a power cut could leave them. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -65,7 +66,18 @@ class OldHolesTest {
 
     @Test
     void aLostBlockDoesNotStopEveryStart() throws Exception {
-        runUntilFilled(List.of(lose(1, "log-commit")));
+        runUntilFilled(List.of(lose(1, "log-commit"), lose(2, "log-body", 2L)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a listing that a store of version 1 has lost, apart from its block, is not restored",
+            withExceptions = AssertionError.class)
+    void aLostListingComesBack() throws Exception {
+        Hole listing = lose(1, "log-listing", settled);
+        admin.start(CONFIGS);
+        admin.stop(CONFIGS);
+        assertThat(listing.isFilled()).isTrue();
     }
 
     /** The search is in the background and shows nowhere, so only a stopped store can tell. */

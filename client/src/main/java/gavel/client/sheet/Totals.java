@@ -14,8 +14,9 @@ final class Totals {
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub-?)?" + WORD + "([ :(].*)?");
 
     /** How a spreadsheet names the total of a group or a table, in words that may also end a name. */
-    private static final Pattern OF_A_GROUP = Pattern.compile("(?i)(.* )?(" + WORD
-            + "|ergebnis|result|totalt|summa|yhteensä|i alt|suma|razem|celkem|somme|somma|som|soma):?");
+    private static final Pattern OF_A_GROUP = Pattern.compile(
+            "(?iu)(.* )?(" + WORD
+                    + "|ergebnis|result|totalt|summa|yhteensä|i alt|suma|razem|celkem|somme|somma|som|soma|insgesamt)( (EUR|€))?:?");
 
     private static final Pattern SUBTOTAL = Pattern.compile("(?i)(grand total|sub-?total|zwischensumme)([ :(].*)?");
 

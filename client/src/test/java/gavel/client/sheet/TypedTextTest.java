@@ -105,7 +105,7 @@ class TypedTextTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Ergebnis", "Totalt", "Summa"})
+    @CsvSource({"Ergebnis", "Totalt", "Summa EUR", "YHTEENSÄ", "Insgesamt"})
     void aRowWithAnotherLanguagesWordIsATotalIfItAddsUp(String word) {
         assertThatThrownBy(() -> read("lot;amount/a;1/b;2/" + word + ";3")).hasMessageContaining("row of totals");
         assertThat(read("lot;amount/a;1/" + word + ";3")).contains(word);

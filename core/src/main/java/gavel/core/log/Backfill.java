@@ -95,7 +95,7 @@ final class Backfill {
                 .work(
                         Host.Priority.BACKGROUND,
                         () -> LongStream.rangeClosed(from, next.endedAt())
-                                .filter(height -> archive.commit(height).isEmpty())
+                                .filter(height -> archive.block(height).isEmpty())
                                 .findFirst(),
                         gap -> looked(next, gap));
     }

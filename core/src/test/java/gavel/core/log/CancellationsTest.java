@@ -80,6 +80,21 @@ class CancellationsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a cancellation that is given without a quorum is compared with a drop by its machine's clock",
+            withExceptions = AssertionError.class)
+    void aDropEndsOneThatWasGivenWithoutAQuorumFromAFastClock() {
+        Order drop = market.order(Instruction.Drop.cancellations(market.id("day")));
+        Order earlier = Order.sign(
+                market.keys.cluster(), market.keys.exchange(), drop.issuedNs() + 60_000_000_000L, cancel.instruction());
+        net.log(1).submit(drop);
+        net.msUntilHeight(2);
+        net.log(1).submit(earlier);
+        net.msUntilHeight(3);
+        assertThat(stage(net.log(2))).isEqualTo(Stage.OPEN);
+    }
+
+    @Test
     void aDropDoesNotEndOneThatIsHeld() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         assertThat(hold(5, 6, 7)).containsOnly(true);
