@@ -138,6 +138,8 @@ public final class Caller {
             postponed = null;
             if (channel.isOpen()) {
                 var _ = other.register(channel).addListener(_ -> {
+                    // Here too, since the strangers' thread yields to all others, and may be slow to get any further.
+                    loop = other;
                     if (channel.isOpen()) {
                         then.run();
                     }

@@ -49,6 +49,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     private record Ends(SocketAddress remote, SocketAddress local) {}
 
     private final ConnectionTable<Caller> table;
+    private final Quota heldBytes;
     private final SocketWatcher watcher;
     private final SslContext tls;
     private final Function<Caller, ChannelHandler> framed;
@@ -59,8 +60,9 @@ final class ConnectionAcceptor implements AutoCloseable {
     private final Map<EventLoop, StrangerGate.Turns> httpTurns = new ConcurrentHashMap<>();
 
     /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
-    ConnectionAcceptor(Site site, long maxConnections, Function<Caller, ChannelHandler> framed) {
+    ConnectionAcceptor(Site site, long maxConnections, Quota heldBytes, Function<Caller, ChannelHandler> framed) {
         this.table = new ConnectionTable<>(maxConnections, Caller::address);
+        this.heldBytes = heldBytes;
         this.watcher = site.watcher();
         this.framed = framed;
         this.tls = Tls.context(
@@ -155,8 +157,10 @@ final class ConnectionAcceptor implements AutoCloseable {
             channel.pipeline()
                     .addFirst(new StrangerGate(caller, httpTurns.computeIfAbsent(loop, StrangerGate.Turns::on)))
                     .addLast(
+                            new WaitingWrites(caller, heldBytes),
                             new FirstWriteError(),
                             new FlushConsolidationHandler(MOST_REPLIES_PER_WRITE, true),
+                            new DecoderFeed(caller, heldBytes),
                             http.childHandler());
             ready.run();
         }));

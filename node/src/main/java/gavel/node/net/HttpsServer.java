@@ -77,7 +77,7 @@ public final class HttpsServer implements AutoCloseable {
         this.site = site;
         this.unfinished = new Quota(bounds.unfinished());
         this.heldBytes = new Quota(bounds.heldBytes());
-        this.acceptor = new ConnectionAcceptor(site, bounds.connections(), this::framed);
+        this.acceptor = new ConnectionAcceptor(site, bounds.connections(), heldBytes, this::framed);
         this.transport = new ListeningTransport(acceptor::listener);
         this.knownLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.Peer;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
@@ -248,12 +249,11 @@ class HttpsServerTest {
 
         HttpClientConnection reader = connect();
         for (int i = 0; i < 5; i++) {
-            assertThat(request(reader, HttpMethod.GET, "/large")
-                            .send()
-                            .compose(HttpClientResponse::body)
-                            .await()
-                            .length())
-                    .isEqualTo(LARGE.length());
+            HttpClientRequest request = request(reader, HttpMethod.GET, "/large");
+            // Before it is sent, or the body's first parts could come with nobody to take them.
+            Future<Buffer> body = request.response().compose(HttpClientResponse::body);
+            request.end();
+            assertThat(body.await().length()).isEqualTo(LARGE.length());
         }
         await("the deaf connection is closed", () -> closed.contains(deaf));
         assertThat(closed).hasSize(1);
