@@ -1,6 +1,6 @@
 # A close never ended, because each proposal undid the search for its certificates
 
-**Found by** a long sweep of the simulator: seed 20014563 on commit 71cc8e7, one of two failures in about 17,000 days.
+**Found by** a long sweep of the simulator: seed 20014563 on commit 71cc8e7, one of two failures in 23,276 days.
 
 **How it showed.** Five of seven, with one liar who hoards certificates, and one certificate in a message. All seven proposed sound cuts
 ten times a second for 30 s. Three attested them, and the other four went on asking for the certificates of batches 1 and 2 of one lane, in turn.

@@ -61,7 +61,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (withReport) {", "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
-            bug("a vote before fsync", LOST_OR_FORKED, 32, 51)
+            bug("a vote before fsync", LOST_OR_FORKED, 51, 24, 33, 52, 54, 83)
                     .on("POWER_CUT")
                     .in(
                             "core.lane.Lanes",
@@ -99,7 +99,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
-            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 118, 161)
+            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 46, 54, 197, 281, 348, 353, 78, 109)
                     .on("fork")
                     .in(
                             "core.lane.Lane",
@@ -133,7 +133,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "Math.min(java.util.Arrays.stream(timesNs).max().orElse(0), Long.MAX_VALUE / 2)"),
             bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME, 4, 19)
                     .in("core.lane.Voter", "Math.max(floorNs, replica.ackedNs())", "0"),
-            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 217, 23)
+            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 845, 217, 23)
                     .on("clocks set back")
                     .in(
                             "core.lane.Inheritance",
@@ -147,7 +147,15 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.VoteCollector",
                             "boolean hasNews() {",
                             "void setFloor(long timeNs) { latest.clear(); floorNs = timeNs; } boolean hasNews() {"),
-            bug("a record that nobody checks", REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote", 117, 161)
+            bug(
+                            "a record that nobody checks",
+                            REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote",
+                            32,
+                            117,
+                            161,
+                            77,
+                            199,
+                            54)
                     .on("fork")
                     .in(
                             "core.lane.Voter",
@@ -160,12 +168,18 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Voter",
                             "replica.claim(claim);",
                             "if (!of(lane).records.reaches(claim)) { replica.claim(claim); }"),
-            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 3, 13)
+            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 8, 6, 27, 32)
                     .in(
                             "core.lane.Lane",
                             "claims.removeIf(recorded::reaches);",
                             "claims.removeIf(claim -> claim.number() <= recorded.height());"),
-            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 168, 41)
+            bug(
+                            "a batch firm once the next is certified",
+                            NOTHING_THROWS + ": .* leaves out a firm batch",
+                            168,
+                            54,
+                            64,
+                            41)
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",
@@ -190,7 +204,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 22)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),
-            bug("votes and acks that name no other boot", LOST_OR_FORKED, 2772, 885)
+            bug("votes and acks that name no other boot", LOST_OR_FORKED, 59, 2772, 885)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Voter",
@@ -205,13 +219,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("no catch-up", LOST_OR_FORKED, 16, 19)
                     .on("amnesia")
                     .in("core.Validator", "run.inherit(ofAuction);", ""),
-            bug("no catch-up of votes in flight", VOTE_FORGOTTEN, 32, 46)
+            bug("no catch-up of votes in flight", VOTE_FORGOTTEN, 301, 356, 452, 567, 602, 634, 78)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
-            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 46, 204)
+            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 634, 523, 702, 109)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Inheritance",
@@ -226,14 +240,14 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 885, 46)
                     .on("fork.*amnesia")
                     .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
-            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 23, 2)
+            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 32, 34, 42, 48)
                     .in("core.lane.Inheritance", "if (left < 0) {", "if (false) {"),
-            bug("all certificates in one message", MESSAGES_STAY_SMALL, 23, 2)
+            bug("all certificates in one message", MESSAGES_STAY_SMALL, 32, 35, 23, 2)
                     .in("core.lane.CertificateServer", "Gatherers.windowFixed(most())", "Gatherers.windowFixed(9999)"),
-            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 32, 46)
+            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 117, 32, 46)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
-            bug("one lost disk too many", LOST_OR_FORKED, 1144, 523)
+            bug("one lost disk too many", LOST_OR_FORKED, 634, 1144, 523)
                     .on("fork.*amnesia")
                     .in(
                             "rehearsal.sim.Fleet",
@@ -249,7 +263,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a record of an empty batch", LANES_GROW_ONLY_BY_BIDS, 75, 102)
                     .on("false_claims")
                     .in("core.lane.Proposer", "it.header().count() == 0", "false"),
-            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16)
+            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16, 51)
                     .on("liars \\{")
                     .in("core.lane.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
             bug("no lock in the log", ONE_LOG, 16, 44)
@@ -266,6 +280,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
+                            124,
                             429,
                             253)
                     .on("SKEW")
@@ -284,7 +299,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Vouchers",
                             "sorted.length - self.cluster().overlap()",
                             "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
-            bug("a word past a bad signature", FORGERY_COUNTS, 163, 95)
+            bug("a word past a bad signature", FORGERY_COUNTS, 163, 95, 31)
                     .on("WORTH_VOUCHING")
                     .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
             bug("one witness too few", MISLED, 53, 119)
