@@ -99,6 +99,10 @@ class ReadinessTest {
             admin.ok("validator genesis @" + config);
         }
         admin.start(configs);
+        // A process is ready once it hears a quorum, and the tests count on every link.
+        for (String config : configs) {
+            admin.await(config, health -> health.voting() == MEMBERS.size());
+        }
     }
 
     private String doctor(String name, int shard) {

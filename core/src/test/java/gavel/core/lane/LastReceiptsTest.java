@@ -199,6 +199,13 @@ class LastReceiptsTest {
     }
 
     @Test
+    void aLookupWaitsThreeSecondsAtMostForPeersThatShowNoTips() {
+        Reply reply = lookUp(STRANGER, 1);
+        bench.run(3_100);
+        assertThat(reply.words()).containsExactly("pending");
+    }
+
+    @Test
     void noLookupWaitsForTheCutDuringBiddingOrTakesTheRoomForThat() {
         Reply early = lookUp(STRANGER, 1);
         bench.showTips();
