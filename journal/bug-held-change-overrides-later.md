@@ -26,6 +26,10 @@ A change with no receipt is now sealed anew when it is asked for again. A replac
 
 That tester also pointed out that a liar could make an old change seem later with the receipt of a copy. A lookup now takes the earliest of its answers.
 
+A second tester found two faults in those fixes. A withdrawal that was sealed anew just after the close was reported as refused, though its first try counted, so the answer
+now goes by the earlier tries. And a revision that 2.0.0 had counted on from a dated one was taken for a time, so one that closely follows an entry with an earlier receipt now goes by its own receipt.
+That caution had a stored withdrawal given up for an earlier price, so beside a withdrawal any revision above 16 counts as a time. A stored replacement can still be given up so, and is then listed as not standing.
+
 **What lost.**
 
 | option | why not |
@@ -40,7 +44,11 @@ That tester also pointed out that a liar could make an old change seem later wit
 for as long as its clock is ahead, if no validator told it the time, and for clients that only count: 2.0.0, and a TypeScript sealer that is not given the close.
 A program that only counts and does not compare can no longer override a change from the command line or the desk. Before, its first such change was void as well, and its second counted.
 
+Asking for what already stands sends nothing, so it overrides no unsent change of another copy. Sealing a price anew would cost the rank that an unchanged row is promised.
+Sealing a withdrawal anew each time has not been tried, and would take room for every repeat of a file.
+
 **Cost.** A bid can always be changed 16,382 times, and 65,534 only from 25 days before the close. A process asks seven validators for the time before its first change, and
 at most once a minute after that. Bidding again on a lot after a withdrawal takes one more entry and one more round trip, after the new bid's receipt.
 
-**Test.** `HeldChangeTest`, `WrongClockTest` and `ReaderTest.liarsCannotMakeARightClockSeemWrong`. `HeldChangeTest.evenWithinOneStepOfTheClock` is expected to fail.
+**Test.** `HeldChangeTest`, `WrongClockTest` and `ReaderTest.liarsCannotMakeARightClockSeemWrong`. `HeldChangeTest.evenWithinOneStepOfTheClock`, `HeldChangeTest.askingForWhatStandsOverridesTheStandbysUnsentChange` and
+"a change outranks one that another sender has just made" in `web/test/vectors.test.ts` are expected to fail.

@@ -93,6 +93,15 @@ test("a sealer that knows the close makes revisions that follow the clock", (t) 
   assert.equal(revision(), 49_152);
 });
 
+const READS_NOTHING = { todo: "a sealer does not know what another sender has sealed within the same step" };
+test("a change outranks one that another sender has just made", READS_NOTHING, (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: 0 });
+  const [earlier = "", later = ""] = [1, 2]
+    .map(() => new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed), 3_600_000_000_000n))
+    .map((sender) => bytesToHex(sender.withdrawal(entry).bytes.subarray(2, 4)));
+  assert.ok(later > earlier);
+});
+
 test("a draft out of range is not sealed", () => {
   const draft = { lot: 0, amountCents: 1n, depositCents: 2n };
   const slips = [

@@ -11,8 +11,10 @@ import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -88,6 +90,46 @@ class HeldChangeTest extends Market {
     }
 
     @Test
+    void aWithdrawalThatCountsIsNotCalledRefusedBecauseItsRepeatCameTooLate() throws IOException {
+        standby("twice");
+        given(LONG_AGO, bids -> bids.withdraw("north"));
+        loseTheLastAnswer();
+        assertThat(weather.asIfClosed(() -> ok("bid withdraw north"))).contains("withdrawn");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "asking for what stands sends nothing, so another copy cannot learn that it was asked for",
+            withExceptions = AssertionError.class)
+    void askingForWhatStandsOverridesTheStandbysUnsentChange() throws IOException {
+        Path standby = standby("same");
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        ok("bid replace north 100");
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("100.00");
+    }
+
+    @Test
+    void aRevisionThatWasCountedOnFromADatedOneIsNotTakenForATime() throws IOException {
+        Path standby = standby("counted");
+        given(LONG_AGO, bids -> replace(bids, 120));
+        Change next = withCluster(client -> {
+            Entries all = Futures.await(client.reader()
+                    .unknownEntries(
+                            auction().id(),
+                            name,
+                            AccountFolder.open(standby).keys().getFirst(),
+                            List.of()));
+            return all.change(0).or(() -> all.change(1)).orElseThrow().next();
+        });
+        weather.withoutQuorum(() -> run("bid replace north 190 --account %s", standby));
+        deliver(storeUnsent(
+                Wish.of("north", new Money(5_000), Optional.of(new Money(50_000)), ""), 0, Optional.of(next)));
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("50.00");
+    }
+
+    @Test
     void aCommandThatWasHeldUpDoesNotSealItselfAgainOverALaterChange() throws IOException {
         Path standby = standby("frozen");
         ok("bid withdraw north --account %s", standby);
@@ -99,6 +141,20 @@ class HeldChangeTest extends Market {
     void anEarlierChangeThatArrivesFirstDoesNotHaveALaterOneGivenUp() throws IOException {
         Path standby = standby("both");
         Entries held = heldReplacements();
+        weather.withoutQuorum(() -> run("bid withdraw north --account %s", standby));
+        deliver(held);
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void norDoesOneThatCloselyFollowedThisFoldersOwn() throws IOException {
+        standby("close");
+        Instant then = Instant.now().minus(LONG_AGO);
+        given(then.until(Instant.now()), bids -> replace(bids, 120));
+        Path standby = copy();
+        weather.withoutReceipts(() -> given(then.plusSeconds(1).until(Instant.now()), bids -> replace(bids, 190)));
+        Entries held = lastSealed().entry();
         weather.withoutQuorum(() -> run("bid withdraw north --account %s", standby));
         deliver(held);
         withBids(standby, HeldChangeTest::resend);

@@ -149,6 +149,19 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void butOneThatDidArriveCanBeLowered() throws IOException {
+        open("arrived");
+        Path standby = copy();
+        ok("bid place north 190 --reference mine");
+        loseTheLastAnswer();
+        weather.withoutQuorum(() -> run("bid replace mine 50"));
+        ok("bid place north 20 --force --further --account %s", standby);
+        resend();
+        resend();
+        assertThat(withBids(Bids::stored)).extracting(OwnBid::describe).containsExactly("replaced", "acknowledged");
+    }
+
+    @Test
     void aChangeThatCannotBeSealedAgainStopsNoOther() throws IOException {
         open("apart");
         ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,9000\n"));

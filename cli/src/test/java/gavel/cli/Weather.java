@@ -6,6 +6,7 @@ import gavel.core.message.Message;
 import gavel.node.net.Incoming;
 import gavel.node.net.SocketWatcher;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
 import gavel.rehearsal.lies.ForwardingHost;
 import gavel.wire.Wire;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ final class Weather implements SocketWatcher {
 
     private volatile Predicate<Incoming> fails = _ -> false;
     private volatile boolean hidesReceipts;
+    private volatile boolean seemsClosed;
     private volatile long aheadNs;
     private volatile boolean givingUp;
     /** Those that were opened during a fault that makes its caller give up. */
@@ -44,6 +46,10 @@ final class Weather implements SocketWatcher {
     }
 
     boolean lets(Incoming request) {
+        if (seemsClosed && request.address().contains(ENTRIES)) {
+            request.reply(Wire.encode(Answers.all(1, new Answers.Refused(Reason.CLOSED, 0))));
+            return false;
+        }
         if (hidesReceipts && request.address().contains(RECEIPTS)) {
             request.reply(Wire.encode(Answers.all(1, new Answers.Pending())));
             return false;
@@ -106,6 +112,16 @@ final class Weather implements SocketWatcher {
             return work.get();
         } finally {
             hidesReceipts = false;
+        }
+    }
+
+    /** They refuse one entry at a time as too late. */
+    <T> T asIfClosed(Supplier<T> work) {
+        seemsClosed = true;
+        try {
+            return work.get();
+        } finally {
+            seemsClosed = false;
         }
     }
 

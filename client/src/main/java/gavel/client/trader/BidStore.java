@@ -416,8 +416,12 @@ public final class BidStore {
         switch (note) {
             case Received(Digest slot, int certificate, MerkleTree.Path path) -> {
                 receipts.put(slot, new Receipt(certificates.get(certificate), path));
-                held.remove(slot);
                 forgetRefusal(slot);
+                Sealed entry = sealed.get(slot);
+                if (entry != null && isHeld(entry)) {
+                    // The bid counts, so its replacements add none.
+                    families().of(entry).members().forEach(member -> held.remove(member.slot()));
+                }
             }
             case Resent(Digest slot) -> {
                 held.remove(slot);

@@ -223,7 +223,7 @@ record Changes(
             }
             try {
                 if (store.locked(() -> isFinished(names, entries, bids.size(), changes))) {
-                    return new Made(entries.subList(0, bids.size()), steps, outcome);
+                    return new Made(orEarlierTries(entries.subList(0, bids.size()), outcome), steps, outcome);
                 }
                 List<Target> again = dated(bids, Optional.of(Futures.await(clock.aheadNs())));
                 ready = afterSending(() -> storing.apply(again));
@@ -234,6 +234,33 @@ record Changes(
                 throw e;
             }
         }
+    }
+
+    /** In place of each that was sealed anew and then refused, an earlier try that counts or may count. */
+    private List<Sealed> orEarlierTries(List<Sealed> changes, Outcome comparison) {
+        List<List<Sealed>> tries = store.locked(() -> changes.stream()
+                .map(change -> store.refusal(change).isPresent()
+                        ? store.families().of(change).earlierTries(change)
+                        : List.<Sealed>of())
+                .toList());
+        List<Sealed> all = tries.stream().flatMap(List::stream).toList();
+        if (all.isEmpty()) {
+            return changes;
+        }
+        lookups.receiptsIfAny(
+                store.locked(() -> all.stream().filter(store::isDoubtful).toList()));
+        return store.locked(() -> {
+            var _ = store.check(comparison.isWhole() ? all : List.of());
+            return IntStream.range(0, changes.size())
+                    .mapToObj(i -> Stream.concat(
+                                    tries.get(i).stream()
+                                            .filter(entry ->
+                                                    store.receipt(entry).isPresent()),
+                                    tries.get(i).stream().filter(store::isDoubtful))
+                            .findFirst()
+                            .orElse(changes.get(i)))
+                    .toList();
+        });
     }
 
     private static List<Target> dated(List<Target> bids, Optional<Long> aheadNs) {

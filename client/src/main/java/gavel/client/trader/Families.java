@@ -89,7 +89,7 @@ final class Families {
     /** This folder's bids that no validator is known to have, on the lots where another copy has placed these. */
     List<Sealed> unconfirmedBeside(List<Sealed> found) {
         return found.stream()
-                .filter(entry -> !entry.isWithdrawal())
+                .filter(entry -> entry.original().isEmpty())
                 .map(entry -> entry.wish().lot())
                 .distinct()
                 .flatMap(lot -> onLot(lot).stream())

@@ -243,6 +243,20 @@ final class Family {
         return last(entry -> !store.isFound(entry)).filter(store::isUnchecked);
     }
 
+    /** This folder's earlier tries of the same change, with nothing else in between, latest first. */
+    List<Sealed> earlierTries(Sealed change) {
+        return members().reversed().stream()
+                .dropWhile(entry -> !entry.equals(change))
+                .skip(1)
+                .takeWhile(entry -> !store.isFound(entry)
+                        && entry.original().isPresent()
+                        && entry.isWithdrawal() == change.isWithdrawal()
+                        && entry.deposit().equals(change.deposit())
+                        && (entry.isWithdrawal()
+                                || entry.wish().amount().equals(change.wish().amount())))
+                .toList();
+    }
+
     /** The latest change that was asked for from this folder. */
     Optional<Sealed> lastGiven() {
         return last(entry -> store.given(entry).isPresent());

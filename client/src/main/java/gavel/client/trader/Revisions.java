@@ -200,15 +200,26 @@ record Revisions(BidStore store, long closeNs) {
                                 !isDatedBefore(other, given) && !(other.isWithdrawal() && change.isWithdrawal()));
     }
 
-    /** Other clients only count, so a revision tells the time only after a leap from this folder's own entries. */
+    /** Other clients only count, so a revision tells the time only after a leap from those that they could have known by then. */
     private boolean isDatedBefore(Sealed other, Moment given) {
         if (other.revision() >= revisionAt(given)) {
             return false;
         }
+        if (store.families()
+                .of(other)
+                .lastUnchecked()
+                .filter(Sealed::isWithdrawal)
+                .isPresent()) {
+            // A withdrawal never costs money, so it gets the benefit of the doubt.
+            return other.revision() > MOST_UNSEEN;
+        }
         int lowest = other.revision();
         for (Sealed entry : store.families().of(other).members().reversed()) {
             if (entry.revision() < lowest && entry.revision() >= lowest - MOST_UNSEEN) {
-                if (!store.isFound(entry)) {
+                if (!store.isFound(entry)
+                        || store.receipt(entry)
+                                .filter(receipt -> receipt.rank().stampNs() <= given.clusterNs())
+                                .isPresent()) {
                     return false;
                 }
                 lowest = entry.revision();
