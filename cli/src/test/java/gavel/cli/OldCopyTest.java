@@ -59,6 +59,7 @@ class OldCopyTest extends Market {
 
     @Test
     void aRevisionThatTheOtherCopyHasUsedIsRaisedWithoutWaitingForAnAnswer() throws IOException {
+        close = DISTANT;
         ok("bid replace north 190 --account %s", behind("tied"));
         weather.withoutReceipts(() -> run("bid replace north 90"));
         assertThat(lastSealed().entry().revision(0)).isEqualTo(2);
@@ -116,6 +117,18 @@ class OldCopyTest extends Market {
         ok("bid replace north 90");
         resendAll(old);
         assertThat(standing(old)).containsExactly("90.00");
+    }
+
+    @Test
+    void norDoTwoUnsentOnesUndoAStandbysWithdrawal() throws Exception {
+        Path standby = behind("unsent-twice");
+        weather.withoutReceipts(() -> run("bid replace north 180"));
+        weather.withoutReceipts(() -> run("bid replace north 190"));
+        ok("bid withdraw north --account %s", standby);
+        resendAll(folder.resolve(name));
+        // A replacement may be level with the withdrawal, which was stamped first and so stands.
+        assertThat(latest(standby)).singleElement().matches(highest -> highest.contains(""));
+        assertThat(json("bid list").findValuesAsText("state")).endsWith("withdrawn");
     }
 
     @Test
