@@ -9,4 +9,7 @@ The TypeScript client asked all validators in turn, which six liars could make 2
 
 **Cost.** A reader that waits for a late result holds eight connections. So does one that waits through bidding and has never read the auction.
 
+**The older hang,** a reader that never got a result which its validator had, was looked for again by reading. Every path through `Inquiry` now has a timer, and a poll that is never answered is renewed
+(`ReaderTest.aPollThatIsNeverAnsweredIsRenewedOnAConnectionThatStaysInUse`). What lost that one poll is still not known.
+
 **Test.** `ReaderTest.aReaderWhoseResultIsLateWaitsOnMoreValidatorsThanMayFail`, and its like in `web/test/vectors.test.ts`.

@@ -24,7 +24,8 @@ The two changes were not measured apart.
 **What is left.** A validator does not know a bid's age, so between clients there is no order. That matters only once the machines cannot take all
 the bids. Seven cold validators and their load on two shared cores, slowed to 15%, take under a tenth of a day of 15,000, before and after, and the rehearsal now fails that day.
 On six cores they took 9,070, nearly in order: all but a few of those sent until 7 s before the close, and none of the last 3 s. Even so 246 were passed over.
-Holding refused entries at the validator would order them, but each client sends copies to eight, and all eight would check them.
+With those cores to themselves, no bid that was sent over 3 s early was missed, in two runs.
+A client could state a bid's age, but nobody can check it, so any sender could go first. Holding refused entries at the validator would order them, but each client sends copies to eight, and all eight would check them.
 
 **Cost.** A slow lane keeps more clients waiting on it. A request in an outage may carry 64 entries, and is answered whole.
 

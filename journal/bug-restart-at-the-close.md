@@ -19,10 +19,18 @@ the amounts, whose work runs beside it, came later. A full shard has not been ru
 
 **Cost.** One write of a few hundred bytes for each 1,024 entries.
 
-**What is left.** Voting before the entries are read would need the lanes' headers stored apart from them. A validator that has missed the rush must fetch a lane before it votes there,
-because a vote says that it holds the batches below. With exactly 14 up, nobody gets a receipt until it has.
+**A second look,** with each thread's processor time sampled, found no idle wait either. [The figures](../docs/performance.md#restarts-at-the-close) are in the manual. With 21 validators
+on six cores, compilers took 35 to 40% of the time throughout. Copies of the tester's script with 7 and 11 validators, and no other change, had results in 9 and 16 s.
+A full shard on two cores each had its result 20 to 28 s after a quorum voted again, which is within the promise, and 36 to 44 s after the close. The tester's script counts from the first
+answer: it passed with its own settings, and failed once with the close 79 s sooner.
+
+**Long recoveries in soaks,** of 33 and 68 s, were not waits for results. Their records show one process that was not yet ready while the others settled auctions. Each took about 15 s to start on starved cores.
+The one then took 18 s to recover, for a reason that the record does not show. The other took 42 s to refill an empty disk, where each settled auction takes at least several heartbeats.
+A soak of four validators with six cores to itself had no calm longer than 7 s.
+
+**What is left.** Voting before the entries are read would need the lanes' headers stored apart from them.
 
 **Liars who take turns** were run on real processes for the first time, with that scheme made a lie in a scratch build. With 3 of 10, results came after 5.5 s,
-and after 7.3 s with the honest seven slowed to 15%. That day had 6,000 bids, so it says nothing of a full shard.
+and after 7.3 s with the honest seven slowed to 15%. That day had 6,000 bids. One of 75,000, which was more than its ten cold validators could take on six cores, had results after 18.3 s and missed 1,142 bids. It had no control, and no full shard has been run so.
 
-**Tests.** `VouchersTest.afterARestartItChecksOnlyWhatItHadNotFoundGood`. Expected to fail: `LastMomentsTest.aStartDoesNotWaitForTheStoredEntriesToBeRead` and `aValidatorThatReturnsVotesForANewBatchAtOnce`.
+**Tests.** `VouchersTest.afterARestartItChecksOnlyWhatItHadNotFoundGood`. Expected to fail: `LastMomentsTest.aStartDoesNotWaitForTheStoredEntriesToBeRead`.

@@ -5,6 +5,8 @@
 **Wrong guess.** The records said that it had to fetch all that it had missed. It needed only each lane's tip, but that came with up to 512 KB of older batches for each lane,
 after one or two rounds of repair, and behind the rest of the refill.
 
+On four real processes, one that had missed 500,000 bids helped to give a receipt 0.8 s after its recovery, and had them all 1.2 s later. That was before the fix, and was not measured again.
+
 **Cause.** A voter checked that a batch's count of entries goes on from its parent's, so it needed the parent's header.
 
 **Fix.** Above a certified tip that it lacks, a voter checks only that the batch names that tip. The quorum that certifies the new batch shares an honest validator with the one that
