@@ -7,6 +7,10 @@
 **What was mended.** Two things took room that withdrawals could have had. Later listings [no longer do](bug-listing-takes-any-room.md). And in lanes that were nine twentieths full, the busiest
 traders kept 10,672 bids while 187,000 entries were free. Their shared room is now an eighth and not a sixteenth, and none is left. A rich hundred can take that much more of a shard.
 
+That was measured on the standard day's mix only. A tester then had four large traders fill a quarter of a shard, and a quarter of their withdrawals found no room, since their bids may take
+a third and their withdrawals had three sixteenths. Those may now also take whatever is free above a quarter (`RoomTest.aFewLargeTradersThatHaveTakenUpToAThirdCanWithdrawItAll`).
+Twenty that take all they may, which is over a third, still keep 35,194 bids. The last quarter stays, or a rich hundred could leave other accounts no room for their first bids.
+
 **Why the rest has no fix in 2,800 MiB.** A withdrawal is a signed entry, which every validator holds until the tally. The bid that it withdraws is still opened, so it frees nothing.
 
 | remedy | why not |

@@ -12,7 +12,9 @@ The rehearsal's new lie `hoard` shows the first on real processes. Four validato
 fix, one report had 4,996 points and there was no result. Three earlier tries did not get that far: the liar began too late to hear the listing, and
 then spent its allowance on certificates that needed no record.
 
-With the fix that day has its result after 2.4 s. The oversized messages were shown only in memory.
+With the fix that day has its result after 2.4 s. The oversized reply was later shown on 2.0.0 too, with the lie built into a copy of its rehearsal.
+That liar showed its 29,831 certificates more slowly and attested no cut, while a third validator was down for 45 s. Both others threw on replies of 47 and 53 MB, and stopped.
+Six earlier tries fell short, because the cut came first or the validators dropped certificates that came faster than their allowance.
 
 **Cause.** `Proposer.recordForPeer` had no limit. `Replica` stopped pruning at the seal. `Repair` and `Recovery` put all that they had in one message.
 

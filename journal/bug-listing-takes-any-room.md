@@ -17,7 +17,9 @@ Past that, a listing must leave as much room as the entries have taken, which is
 | each validator judges by its own room | One large heap among small ones would let it in, and one small heap would refuse it |
 | 400,000 lots outside the limit | Beside a shard full of replacements that is about 2,670 of 2,800 MiB, at which a tester saw receipts stop |
 
+A tester saw by reading that `postpone` could then cancel an auction and have its new listing refused. A listing that only takes the place of the one just cancelled is now let through.
+
 **Cost.** The log has not decided such a refusal, and a liar that has the signed order can still log it. So `list` exits with 3 and not with 1. A client of 2.0.0 cannot read
 the new reason, and tries until its time is up. Only the first shard's room is asked. A minority with smaller heaps must still hold every listing that a quorum takes.
 
-**Tests.** Four cases on listings in `SmallHeapTest`. The one that was expected to fail put its listing straight into the pool, and now gives it as the exchange does.
+**Tests.** Five cases on listings in `SmallHeapTest`. The one that was expected to fail put its listing straight into the pool, and now gives it as the exchange does.

@@ -215,6 +215,19 @@ class SmallHeapTest {
     }
 
     @Test
+    void aPostponedAuctionIsListedAgainThoughBidsHaveSinceTakenTheRoom() {
+        Digest large = list(LIMIT / 4, Duration.ofHours(1));
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        shrinkAllHeaps();
+        order(new Instruction.Cancel(large, "postponed"));
+        assertThat(offer(1, LIMIT / 4)).isEqualTo(NO_ROOM);
+
+        // Auctions are named by their place in this list.
+        auctions.clear();
+        assertThat(offer(1, LIMIT / 4)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @Test
     void noBidsKeepOutASmallListing() {
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();

@@ -11,7 +11,7 @@ import java.util.List;
  *   <li>A small part of its account's own. For a withdrawal, also what the account's bids with small deposits have paid
  *       ahead. No other account can use these.
  *   <li>A third of the shared room, as far as the account's bids warrant.
- *   <li>The rest of it, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
+ *   <li>The rest of it, and then whatever is free above a quarter, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
  * </ol>
  *
  * The validator that took a bid may be gone, so any quorum together has room for all the account's bids, whoever took them.
@@ -23,10 +23,14 @@ final class ChangeRoom {
     /** A quarter of an account's own part, which is all that most accounts use. */
     private static final int PARTS_UNPAID = 2_000;
 
-    /** Enough that every bid can be withdrawn from lanes that are nine twentieths full. */
+    /** Enough that all of a standard day's bids can be withdrawn with every validator up. */
     private static final double SHARED = 3.0 / 16;
 
+    /** Withdrawals that have used the shared room leave this much, which is every account's first bids. */
+    private static final double KEPT_FOR_BIDS = 1.0 / 4;
+
     private final int shared;
+    private final int keptForBids;
     private final int quorum;
 
     /** Those of all auctions, this one included. */
@@ -45,6 +49,7 @@ final class ChangeRoom {
     ChangeRoom(int capacity, int quorum, Rooms rooms) {
         this.quorum = quorum;
         this.shared = (int) (SHARED * capacity);
+        this.keptForBids = (int) (KEPT_FOR_BIDS * capacity);
         this.all = rooms.forChanges;
         all.add(this);
     }
@@ -98,7 +103,7 @@ final class ChangeRoom {
         int most = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(paidFor[account] + promised[account], part);
         int unpaid = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(promised[account], paysAhead(stake) ? 0 : part);
         boolean inFirstThird = used < shared / 3 && taken[account] < most;
-        if (!inFirstThird && !(isWithdrawal && used < shared && taken[account] < unpaid)) {
+        if (!inFirstThird && !(isWithdrawal && (used < shared || free > keptForBids) && taken[account] < unpaid)) {
             return false;
         }
         taken[account] += weight;

@@ -3,7 +3,9 @@ package gavel.core.log;
 import gavel.core.Host;
 import gavel.core.Self;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -103,7 +105,8 @@ final class OrderDesk {
         if (!(order.instruction() instanceof Instruction.ListAuction terms)
                 || !ledger.wants(order)
                 || !(ledger.judge(order) instanceof Outcome.Listed)
-                || pool.listings().contains(terms.listing())) {
+                || pool.listings().contains(terms.listing())
+                || postpones(terms.listing())) {
             return Optional.empty();
         }
         int lots = Stream.of(
@@ -119,6 +122,18 @@ final class OrderDesk {
         return self.cluster().size() - withoutRoom >= self.cluster().quorum()
                 ? Optional.empty()
                 : Optional.of(fitsHere ? Refusal.BUSY : Refusal.NO_ROOM);
+    }
+
+    /** Whether it only takes the place of the auction that has just been cancelled. A refusal would leave that with no successor. */
+    private boolean postpones(Listing listing) {
+        if (ledger.endedCount() == 0) {
+            return false;
+        }
+        Ended last = ledger.ended(ledger.endedCount() - 1);
+        return last.cancelled().isPresent()
+                && last.name().equals(listing.name())
+                && last.lots() >= listing.lots().size()
+                && ledger.unsettled().stream().allMatch(auction -> auction.listedAt() < last.endedAt());
     }
 
     /** It waits for the sync, so that whoever is answered also finds the block in the archive. */

@@ -285,6 +285,19 @@ class RoomTest {
         assertThat(leftStanding()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 10, 20})
+    void aFewLargeTradersThatHaveTakenUpToAThirdCanWithdrawItAll(int traders) {
+        begin(VALIDATORS, STANDARD_BIDS, 0);
+        int left = Limits.ENTRIES_PER_SHARD / 3;
+        for (int trader = 0; trader < traders; trader++) {
+            while (left > 0 && place(trader, 1_000 * DEPOSIT_CENTS, 1_000)) {
+                left--;
+            }
+        }
+        assertThat(leftStanding()).isZero();
+    }
+
     @Test
     void aRichHundredThatChangeAllTheyMayStillLeaveEveryAccountItsFirstBids() {
         begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
