@@ -149,16 +149,43 @@ class HeldChangeTest extends Market {
 
     @Test
     void norDoesOneThatCloselyFollowedThisFoldersOwn() throws IOException {
-        standby("close");
+        assertThat(afterALateChangeAndAStoredOne("close", "bid withdraw north")).containsExactly("");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a revision just above this folder's own may be a count, so its late receipt is taken for its date",
+            withExceptions = AssertionError.class)
+    void evenIfTheLaterOneIsAReplacement() throws IOException {
+        assertThat(afterALateChangeAndAStoredOne("lower", "bid replace north 50"))
+                .containsExactly("50.00");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a standby cannot find a bid that a validator has yet to put in a batch",
+            withExceptions = AssertionError.class)
+    void aFirstBidThatArrivesLateDoesNotStandBesideTheStandbysOwn() throws IOException {
+        open("beside");
+        Path standby = copy();
+        Entries held = storeUnsent(
+                Wish.of("north", new Money(19_000), Optional.of(new Money(50_000)), ""), 0, Optional.empty());
+        ok("bid place north 50 --account %s", standby);
+        deliver(held);
+        assertThat(latest(standby)).containsExactly("50.00");
+    }
+
+    private List<String> afterALateChangeAndAStoredOne(String account, String command) throws IOException {
+        standby(account);
         Instant then = Instant.now().minus(LONG_AGO);
         given(then.until(Instant.now()), bids -> replace(bids, 120));
         Path standby = copy();
         weather.withoutReceipts(() -> given(then.plusSeconds(1).until(Instant.now()), bids -> replace(bids, 190)));
         Entries held = lastSealed().entry();
-        weather.withoutQuorum(() -> run("bid withdraw north --account %s", standby));
+        weather.withoutQuorum(() -> run(command + " --account %s", standby));
         deliver(held);
         withBids(standby, HeldChangeTest::resend);
-        assertThat(latest(standby)).containsExactly("");
+        return latest(standby);
     }
 
     @Test
