@@ -13,10 +13,19 @@ If a batch, an opening, a page or a part of the index is missing, it deletes tha
 
 **An option that lost.** Setting such a store aside as damaged is simpler. But all validators upgrade together, so one mistake in the check would have emptied every store at once.
 
-**Cost.** One reading of those auctions after the upgrade. Until it has found a hole, the process is ready with it, as it was under 1.2.0.
+**The first fix was incomplete,** as an independent model tester showed by deleting single keys.
 
-**Still open.** An independent model tester deleted single keys. A block's body now comes back too. A listing, a seal or a checkpoint's page that is lost apart from the writes around it does not,
-and I had no time to try. `OldHolesTest.aLostListingComesBack` is expected to fail.
+| lost alone | what happened | now |
+| --- | --- | --- |
+| a listing | `/listing` never had it | the look through the log counts its block as missing, and an open auction's comes from the ledger |
+| a checkpoint's page | exports that begin there failed, and every start failed if it was the base | the checkpoint is computed again. A start with a torn base replays from the first block |
+| a seal | nothing | unchanged. It is read only while its auction is unsettled. A process then seals by its clock, by the cut or by its own report at a peer, as after an old disk, and peers repeat their reports until the cut |
+
+Reading the code showed four more. The process was ready while it searched, so the next disk could be replaced too soon. `archive` took an auction that had not been searched, and `unarchive` brought a hole back unseen.
+The search took its range from the ledger at the start, which a lost block cuts short. And it missed the rows of an auction that settles after the upgrade.
+
+**Cost.** One reading of those auctions after the upgrade, during which the process votes but is not ready. A store of 2.0.0 may once have been of version 1, so it replays each
+unarchived auction's blocks to find out. `unarchive` does the same for its auction.
 
 **Power cuts on the present store** were tried too, and showed no bug. A preloaded library noted what each write replaced and when it was synced. After killing all four validators under load,
 a script lost or tore the unsynced sectors, cut the files' lengths, undid unsynced changes of folders and lowered `writes.synced`. Many cuts came at a close or during a start.

@@ -3,6 +3,7 @@ package gavel.node;
 import gavel.core.Peer;
 import gavel.core.log.LogArchive;
 import gavel.core.refill.CancelledAuctions;
+import gavel.core.refill.HoleSearch;
 import gavel.core.refill.Refill;
 import gavel.node.keys.KeyFolder;
 import gavel.node.store.Archive;
@@ -67,6 +68,10 @@ public final class Maintenance implements AutoCloseable {
         Optional<Ended> ended = ledger().ended(manifest.auction());
         if (archive.holds(manifest.auction())) {
             archive.moveIn(file, manifest.auction());
+            if (ended.filter(it -> it.stage() == Stage.SETTLED && !hasNoHole(it))
+                    .isPresent()) {
+                HoleSearch.repeat(store);
+            }
         } else if (ended.filter(this::isWhole).isEmpty()) {
             throw new IOException(unready("cannot take " + manifest.name() + " back"));
         } else if (ended.get().stage() == Stage.CANCELLED) {
@@ -93,7 +98,11 @@ public final class Maintenance implements AutoCloseable {
     private boolean isWhole(Ended auction) {
         return auction.stage() == Stage.CANCELLED
                 ? !CancelledAuctions.isOwed(store, ledger().ended().indexOf(auction))
-                : Refill.isWhole(store, auction.id());
+                : Refill.isWhole(store, auction.id()) && (HoleSearch.hasEnded(store) || hasNoHole(auction));
+    }
+
+    private boolean hasNoHole(Ended settled) {
+        return HoleSearch.findsWhole(store, cluster, self.shard(), settled);
     }
 
     private String unready(String what) {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores of 1.2.0 that have lost a write and kept later ones, as a power cut could leave them. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -56,7 +55,7 @@ class OldHolesTest {
 
     @Test
     void whatASettledAuctionLacksComesBackFromThePeers() throws Exception {
-        runUntilFilled(List.of(
+        fill(List.of(
                 lose(1, "batch", settled),
                 lose(1, "page-index", settled),
                 lose(2, "opening.combination", settled),
@@ -66,37 +65,51 @@ class OldHolesTest {
 
     @Test
     void aLostBlockDoesNotStopEveryStart() throws Exception {
-        runUntilFilled(List.of(lose(1, "log-commit"), lose(2, "log-body", 2L)));
+        fill(List.of(lose(1, "log-commit"), lose(2, "log-body", 2L)));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a listing that a store of version 1 has lost, apart from its block, is not restored",
-            withExceptions = AssertionError.class)
-    void aLostListingComesBack() throws Exception {
-        Hole listing = lose(1, "log-listing", settled);
-        admin.start(CONFIGS);
-        admin.stop(CONFIGS);
-        assertThat(listing.isFilled()).isTrue();
+    void everyListingAndEveryCheckpointsPageComesBack() throws Exception {
+        List<Hole> holes = new ArrayList<>(loseEach(1, "log-listing"));
+        holes.addAll(loseEach(2, "log-page"));
+        holes.addAll(loseEach(3, "log-checkpoint"));
+        fill(holes);
     }
 
-    /** The search is in the background and shows nowhere, so only a stopped store can tell. */
-    private void runUntilFilled(List<Hole> holes) throws Exception {
-        for (int seconds = 1; !holes.stream().allMatch(Hole::isFilled); seconds++) {
-            assertThat(seconds).as("the runs that it took").isLessThan(10);
-            admin.start(CONFIGS);
-            Thread.sleep(1_000L * seconds);
-            admin.stop(CONFIGS);
-        }
+    @Test
+    void anAuctionWithAHoleIsNotArchivedBeforeItIsSearched() throws Exception {
+        String archive = "validator archive --to @shelf --keep 0 @" + CONFIGS[0];
+        Hole hole = lose(1, "page", settled);
+        admin.refused(archive, 1, "does not hold all of");
+        fill(List.of(hole));
+        admin.ok(archive);
+    }
+
+    /** Ready must mean that no hole is left. */
+    private void fill(List<Hole> holes) throws Exception {
+        admin.start(CONFIGS);
+        admin.stop(CONFIGS);
+        assertThat(holes).isNotEmpty().allMatch(Hole::isFilled);
     }
 
     private Hole lose(int validator, String table, Object... parts) {
+        return lose(validator, new Table<>(table, byte[].class).key(parts), 1).getFirst();
+    }
+
+    private List<Hole> loseEach(int validator, String table) {
+        return lose(validator, new Table<>(table, byte[].class).key(), Integer.MAX_VALUE);
+    }
+
+    private List<Hole> lose(int validator, byte[] prefix, int most) {
         Path store = folder.resolve("1/validator-%d/data/shard-0/epoch-1".formatted(validator));
         try (Database database = new Database(store)) {
             List<byte[]> keys = new ArrayList<>();
-            database.scan(new Table<>(table, byte[].class).key(parts), (key, _) -> keys.add(key));
-            database.write(List.of(new Database.Delete(keys.getFirst())), true);
-            return new Hole(store, keys.getFirst());
+            database.scan(prefix, (key, _) -> keys.add(key));
+            assertThat(keys).isNotEmpty();
+            List<Hole> holes =
+                    keys.stream().limit(most).map(key -> new Hole(store, key)).toList();
+            holes.forEach(hole -> database.write(List.of(new Database.Delete(hole.key())), true));
+            return holes;
         }
     }
 }

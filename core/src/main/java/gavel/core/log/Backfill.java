@@ -27,6 +27,9 @@ final class Backfill {
     /** The disk has every block and certified checkpoint up to the end of so many auctions, at this height. */
     public record Whole(int auctions, long height) {}
 
+    /** The first block that is missing up to an auction's end, and whether a whole checkpoint follows. */
+    private record Found(OptionalLong gap, boolean checkpoint) {}
+
     /** The mark of releases before 3.0.0 is not believed: a store of version 1 could lose a block and keep it. */
     private static final Table<Whole> WHOLE = new Table<>("log-whole-2", Whole.class);
 
@@ -94,18 +97,21 @@ final class Backfill {
         self.host()
                 .work(
                         Host.Priority.BACKGROUND,
-                        () -> LongStream.rangeClosed(from, next.endedAt())
-                                .filter(height -> archive.block(height).isEmpty())
-                                .findFirst(),
-                        gap -> looked(next, gap));
+                        () -> new Found(
+                                LongStream.rangeClosed(from, next.endedAt())
+                                        .filter(height -> !archive.holdsBlock(height))
+                                        .findFirst(),
+                                archive.holdsCheckpoint(next.endedAt())),
+                        found -> looked(next, found));
     }
 
-    private void looked(Ended next, OptionalLong gap) {
+    private void looked(Ended next, Found found) {
+        OptionalLong gap = found.gap();
         busy = gap.isPresent();
         long height = next.endedAt();
         if (gap.isPresent()) {
             fetcher.want(gap.getAsLong());
-        } else if (endsAtCheckpoint(next) && archive.checkpoint(height).isEmpty()) {
+        } else if (endsAtCheckpoint(next) && !found.checkpoint()) {
             Cluster cluster = self.cluster();
             checkpoints.remake(height, () -> archive.recall(cluster, next));
         } else {

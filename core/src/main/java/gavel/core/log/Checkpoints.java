@@ -44,7 +44,7 @@ final class Checkpoints {
 
     /** Call it when the chain stands at a checkpoint. */
     void make(Chain chain) {
-        if (archive.checkpoint(chain.height()).isPresent()) {
+        if (archive.holdsCheckpoint(chain.height())) {
             return;
         }
         Snapshot snapshot = chain.ledger().snapshot();
@@ -53,12 +53,12 @@ final class Checkpoints {
         self.host().work(Host.Priority.BACKGROUND, () -> encode(snapshot, block), this::store);
     }
 
-    /** Takes up an old checkpoint that has no certificate here. A worker calls {@code chain}, if it is needed. */
+    /** Takes up an old checkpoint that lacks its certificate or a page here. A worker calls {@code chain}, if it is needed. */
     void remake(long height, Supplier<Chain> chain) {
         if (isUnderWay(height)) {
             return;
         }
-        archive.computed(height).ifPresentOrElse(this::await, () -> {
+        archive.paged(height).map(LogArchive.Paged::checkpoint).ifPresentOrElse(this::await, () -> {
             encoding.add(height);
             self.host().work(Host.Priority.BACKGROUND, () -> encode(chain.get()), this::store);
         });

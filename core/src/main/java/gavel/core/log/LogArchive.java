@@ -36,6 +36,13 @@ public final class LogArchive {
     private static final Table<byte[]> PAGES = new Table<>("log-page", byte[].class);
     private static final Table<Long> BASE = new Table<>("log-base", Long.class);
 
+    /** A checkpoint with every one of its pages. */
+    record Paged(Checkpoint checkpoint, List<byte[]> pages) {
+        void restore(Chain chain) {
+            chain.restore(checkpoint, Snapshot.of(pages));
+        }
+    }
+
     private final Store store;
 
     public LogArchive(Store store) {
@@ -87,11 +94,11 @@ public final class LogArchive {
         Optional<CertifiedCheckpoint> base = checkpoint(auction.base());
         int count = Math.toIntExact(auction.endedAt() - auction.base());
         List<Block> blocks = blocks(auction.base() + 1, count, Integer.MAX_VALUE);
-        if (blocks.size() < count || (base.isEmpty() && auction.base() > 0)) {
+        Optional<List<byte[]>> pages = base.flatMap(_ -> paged(auction.base())).map(Paged::pages);
+        if (blocks.size() < count || (pages.isEmpty() && auction.base() > 0)) {
             return Optional.empty();
         }
-        List<byte[]> pages = base.map(known -> pages(known.checkpoint())).orElse(List.of());
-        return Optional.of(new History(base, pages, blocks));
+        return Optional.of(new History(base, pages.orElse(List.of()), blocks));
     }
 
     /** The ledger as this disk has it, for a process that is not running. */
@@ -104,17 +111,17 @@ public final class LogArchive {
     /** The chain as it stood when an auction ended. This disk must hold that auction's base and blocks. */
     public Chain recall(Cluster cluster, Ended auction) {
         Chain chain = new Chain(cluster);
-        computed(auction.base()).ifPresent(base -> chain.restore(base, Snapshot.of(pages(base))));
+        paged(auction.base()).ifPresent(base -> base.restore(chain));
         while (chain.height() < auction.endedAt()) {
             chain.apply(block(chain.height() + 1).orElseThrow());
         }
         return chain;
     }
 
-    /** Takes a new chain to the base, if there is one, and then through every later block. */
+    /** Takes a new chain to the base, if that is all there, and then through every later block. */
     void replay(Chain chain, Runnable atBase, Runnable afterBlock) {
-        computed(base()).ifPresent(checkpoint -> {
-            chain.restore(checkpoint, Snapshot.of(pages(checkpoint)));
+        paged(base()).ifPresent(base -> {
+            base.restore(chain);
             atBase.run();
         });
         for (var next = block(chain.height() + 1); next.isPresent(); next = block(chain.height() + 1)) {
@@ -127,10 +134,30 @@ public final class LogArchive {
         return CHECKPOINTS.get(store, height);
     }
 
-    List<byte[]> pages(Checkpoint checkpoint) {
-        return IntStream.range(0, checkpoint.pages().size())
-                .mapToObj(page -> page(checkpoint.height(), page).orElseThrow())
-                .toList();
+    /** It reads the pages, since a store of version 1 could lose one and keep the checkpoint. */
+    Optional<Paged> paged(long height) {
+        return computed(height)
+                .map(checkpoint -> new Paged(
+                        checkpoint,
+                        IntStream.range(0, checkpoint.pages().size())
+                                .mapToObj(page -> page(height, page))
+                                .flatMap(Optional::stream)
+                                .toList()))
+                .filter(found ->
+                        found.pages().size() == found.checkpoint().pages().size());
+    }
+
+    /** Whether a checkpoint is here with its certificate and its pages. */
+    boolean holdsCheckpoint(long height) {
+        return checkpoint(height).isPresent() && paged(height).isPresent();
+    }
+
+    /** Whether a block is here, with the listing that it made. */
+    boolean holdsBlock(long height) {
+        return block(height)
+                .filter(block ->
+                        listedBy(block).stream().allMatch(id -> listing(id).isPresent()))
+                .isPresent();
     }
 
     /** The checkpoint that a restart begins at, or 0. */
@@ -144,14 +171,8 @@ public final class LogArchive {
 
     /** Returns the size of its body. */
     int put(Block block) {
-        if (block.body().order().map(Order::instruction).orElse(null) instanceof Instruction.ListAuction terms
-                && block.commit()
-                                .header()
-                                .decision()
-                                .map(BlockHeader.Decision::outcome)
-                                .orElse(null)
-                        instanceof Outcome.Listed(Digest auction)) {
-            put(auction, terms.listing());
+        if (block.body().order().map(Order::instruction).orElse(null) instanceof Instruction.ListAuction terms) {
+            listedBy(block).ifPresent(auction -> put(auction, terms.listing()));
         }
         byte[] body = Wire.encode(block.body());
         store.put(BODIES.key(block.height()), body);
@@ -173,5 +194,16 @@ public final class LogArchive {
 
     void put(long height, Certificate checkpoint) {
         CERTIFICATES.put(store, checkpoint, height);
+    }
+
+    private static Optional<Digest> listedBy(Block block) {
+        return block.commit()
+                                .header()
+                                .decision()
+                                .map(BlockHeader.Decision::outcome)
+                                .orElse(null)
+                        instanceof Outcome.Listed(Digest auction)
+                ? Optional.of(auction)
+                : Optional.empty();
     }
 }

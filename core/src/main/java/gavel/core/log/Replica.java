@@ -25,6 +25,7 @@ final class Replica {
         this.chain = new Chain(self.cluster());
         this.base = archive.base();
         archive.replay(chain, () -> checkpoints.make(chain), this::applied);
+        keepListings();
     }
 
     Chain chain() {
@@ -54,10 +55,17 @@ final class Replica {
     /** Jumps to a later checkpoint, which has been verified with its pages. */
     void install(CertifiedCheckpoint certified, List<byte[]> pages, Snapshot snapshot) {
         chain.restore(certified.checkpoint(), snapshot);
-        ledger().unsettled().forEach(auction -> archive.put(auction.id(), auction.listing()));
+        keepListings();
         archive.put(certified.checkpoint(), pages);
         archive.put(height(), certified.certificate());
         rebase(height());
+    }
+
+    /** A snapshot brings listings without their blocks, and a store of version 1 could lose one apart from its block. */
+    private void keepListings() {
+        ledger().unsettled().stream()
+                .filter(auction -> archive.listing(auction.id()).isEmpty())
+                .forEach(auction -> archive.put(auction.id(), auction.listing()));
     }
 
     private void applied() {

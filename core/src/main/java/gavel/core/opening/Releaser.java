@@ -7,6 +7,7 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.tdh2.ProvedShares;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.SealedBlinds;
@@ -98,7 +99,9 @@ final class Releaser {
         List<Blind> logged = auction.blinds();
         return Jobs.job(() -> new SealedBlinds(self.cluster().key(), auction.id(), logged), checked -> {
             sealed = checked;
-            askedNs = parts.nowNs();
+            // After the settlement no release is on its way, so there is nothing to wait for.
+            askedNs = parts.nowNs()
+                    - (auction.stage() == Stage.SETTLED ? parts.turns().retryNs() : 0);
             advance();
         });
     }

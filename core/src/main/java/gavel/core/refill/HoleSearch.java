@@ -9,6 +9,7 @@ import gavel.core.log.ControlLog;
 import gavel.core.log.LogArchive;
 import gavel.core.opening.Tables;
 import gavel.core.tally.Results;
+import gavel.protocol.Cluster;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
@@ -20,7 +21,6 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.ChunkId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -28,14 +28,21 @@ import java.util.function.Consumer;
  * Reads through the auctions that a store of version 1 may have settled, once, in the background. A power cut could
  * take a write from such a store and leave a later one, so its marks that an auction is whole prove nothing.
  */
-final class HoleSearch {
+public final class HoleSearch {
     /** How many of the ended auctions, from the first on, have yet to be searched. */
     private static final Table<Integer> LEFT = new Table<>("hole-search", Integer.class);
+
+    /** Stands for as many as have ended once the log has caught up, since a hole may hide its later part at first. */
+    private static final int ALL = Integer.MAX_VALUE;
 
     private static final int READ_BYTES = 4 << 20;
 
     /** Whether each part is all there. */
-    private record Found(boolean opening, boolean rows) {}
+    private record Found(boolean opening, boolean rows) {
+        boolean isWhole() {
+            return opening && rows;
+        }
+    }
 
     private final Self self;
     private final ControlLog log;
@@ -48,21 +55,55 @@ final class HoleSearch {
         this.self = self;
         this.log = log;
         this.refill = refill;
-        this.left = LEFT.get(self.store()).orElse(log.ledger().endedCount());
+        this.left = LEFT.get(self.store()).orElse(log.state().height() > 0 ? ALL : 0);
         LEFT.put(self.store(), left);
+        if (left == ALL) {
+            // These settle after the search has begun, and a tally writes no rows that are marked as there.
+            log.ledger().unsettled().stream()
+                    .map(Auction::id)
+                    .filter(auction -> !Results.hasEveryRow(self.store(), auction))
+                    .forEach(auction -> Results.forgetRows(self.store(), auction));
+        }
     }
 
-    /** Called a few times a second, while no auction is being refilled. */
+    /** For a stopped process: whether its search has ended. */
+    public static boolean hasEnded(Store store) {
+        return LEFT.get(store).equals(Optional.of(0));
+    }
+
+    /** For a stopped process: searches one settled auction now. Without the log's history it cannot tell. */
+    public static boolean findsWhole(Store store, Cluster cluster, int shard, Ended ended) {
+        return new LogArchive(store).history(ended).isPresent()
+                && search(store, cluster, shard, ended).isWhole();
+    }
+
+    /** For a stopped process: has its next start search again. */
+    public static void repeat(Store store) {
+        LEFT.put(store, ALL);
+    }
+
+    boolean isIdle() {
+        return left == 0;
+    }
+
+    /** Called a few times a second once recovery has ended, while no auction is being refilled. */
     void tick() {
-        while (!busy && left > 0 && left <= log.ledger().endedCount()) {
+        if (left > log.ledger().endedCount()) {
+            left = log.ledger().endedCount();
+            LEFT.put(self.store(), left);
+        }
+        while (!busy && left > 0) {
             Ended ended = log.ledger().ended(left - 1);
             if (ended.stage() != Stage.SETTLED
                     || Refill.ARCHIVED.get(self.store(), ended.id()).isPresent()) {
                 next();
             } else if (log.holdsHistory(ended)) {
                 busy = true;
-                LogArchive archive = log.archive();
-                self.host().work(Host.Priority.BACKGROUND, () -> search(archive, ended), found -> mend(ended, found));
+                self.host()
+                        .work(
+                                Host.Priority.BACKGROUND,
+                                () -> search(self.store(), self.cluster(), self.shard(), ended),
+                                found -> mend(ended, found));
             } else {
                 return;
             }
@@ -70,8 +111,9 @@ final class HoleSearch {
     }
 
     private void mend(Ended ended, Found found) {
-        if (found.opening() && found.rows() && Refill.isWhole(self.store(), ended.id())) {
+        if (found.isWhole() && Refill.isWhole(self.store(), ended.id())) {
             next();
+            tick();
             return;
         }
         if (!found.opening()) {
@@ -91,24 +133,19 @@ final class HoleSearch {
         LEFT.put(self.store(), --left);
     }
 
-    /** On a worker. */
-    private Found search(LogArchive archive, Ended ended) {
-        Store store = self.store();
-        Auction auction;
-        try {
-            auction =
-                    archive.recall(self.cluster(), ended).ledger().lastSettled().orElseThrow();
-        } catch (NoSuchElementException _) {
-            // A page of its checkpoint is gone, so it could not be opened again either.
-            return new Found(true, Results.hasEveryRow(store, ended.id()));
-        }
+    private static Found search(Store store, Cluster cluster, int shard, Ended ended) {
+        Auction auction = new LogArchive(store)
+                .recall(cluster, ended)
+                .ledger()
+                .lastSettled()
+                .orElseThrow();
         LaneStore lanes = new LaneStore(store, ended.id());
-        List<Tip> tips = auction.cut(self.shard()).orElseThrow().tips();
+        List<Tip> tips = auction.cut(shard).orElseThrow().tips();
         if (!tips.isEmpty()
                 && tips.stream().allMatch(tip -> lanes.batch(tip.batch()).orElse(null) instanceof Batch)) {
             return new Found(true, true);
         }
-        int reserves = self.shard() == 0 ? auction.reserves().size() : 0;
+        int reserves = shard == 0 ? auction.reserves().size() : 0;
         List<ChunkId> chunks = new ArrayList<>(ChunkId.covering(Optional.empty(), reserves));
         boolean hasBatches = tips.stream().allMatch(tip -> hasAllUnder(lanes, tip.batch()));
         tips.forEach(tip -> lanes.batch(tip.batch())

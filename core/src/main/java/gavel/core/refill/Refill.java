@@ -110,9 +110,9 @@ public final class Refill {
         return Opening.isStored(store, auction) && Results.isStored(store, auction);
     }
 
-    /** Whether nothing is known to be missing of the auctions that have left memory. */
+    /** Whether nothing may be missing of the auctions that have left memory. */
     public boolean isIdle() {
-        return turn == null && lacking.isEmpty() && copier.isIdle();
+        return turn == null && lacking.isEmpty() && copier.isIdle() && holes.isIdle();
     }
 
     /** Looks at the auctions that have settled or left memory since the last call. */
@@ -158,6 +158,9 @@ public final class Refill {
                 turn(auction).ifPresent(current -> {
                     current.archivedBy.clear(sender);
                     current.lackedBy.set(sender, !whole);
+                    if (whole && !Opening.isStored(self.store(), auction)) {
+                        recall(current);
+                    }
                 });
             case RefillMessage.Archived(Digest auction) ->
                 turn(auction).ifPresent(current -> {
@@ -202,7 +205,7 @@ public final class Refill {
         }
     }
 
-    /** The first step comes a tick later, by when the peers have said whether they archived it. */
+    /** It goes on when a peer says that it has the auction, or a tick later, by when they have said whether they archived it. */
     private void begin() {
         Optional.ofNullable(lacking.poll())
                 .or(() -> copier.starved().flatMap(log.ledger()::ended))
@@ -222,7 +225,7 @@ public final class Refill {
             self.broadcast(new RefillMessage.Lacks(current.ended.id()));
             if (reopening != null) {
                 reopening.tick();
-            } else if (!current.recalled && log.holdsHistory(current.ended)) {
+            } else {
                 recall(current);
             }
         }
@@ -240,6 +243,9 @@ public final class Refill {
     }
 
     private void recall(Turn current) {
+        if (current.recalled || !log.holdsHistory(current.ended)) {
+            return;
+        }
         current.recalled = true;
         LogArchive archive = log.archive();
         Cluster cluster = self.cluster();
@@ -252,7 +258,12 @@ public final class Refill {
                                 .orElseThrow(),
                         auction -> {
                             if (current.equals(turn)) {
-                                current.reopening = new Reopening(self, share, auction, entriesLeft);
+                                current.reopening = new Reopening(
+                                        self,
+                                        share,
+                                        auction,
+                                        entriesLeft,
+                                        () -> turn(auction.id()).ifPresent(this::awaitRows));
                             }
                         });
     }

@@ -12,6 +12,7 @@ import gavel.core.opening.Opening;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.close.Cut;
 import gavel.protocol.ledger.Auction;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.IntSupplier;
 
@@ -40,12 +41,17 @@ final class Reopening {
                     auction,
                     lanes.firm(),
                     _ -> {},
-                    () -> {},
+                    Reopening.this::advanceSoon,
                     ownerAfter(lastOwner).isEmpty());
             opening.prepareAtMost(0);
             lanes.cut(new Cut(cut.points().stream()
                     .filter(point -> loads(point.lane().owner()))
                     .toList()));
+        }
+
+        void stop() {
+            lanes.stop();
+            opening.stop();
         }
 
         @Override
@@ -74,27 +80,32 @@ final class Reopening {
     private final Auction auction;
     private final Cut cut;
     private final IntSupplier entriesLeft;
+    private final Runnable onOpened;
     private Part part;
     private long fetchedNs;
+    private boolean advanceDue;
+    private boolean stopped;
 
     /**
      * @param auction as the log had it at the settlement
      * @param entriesLeft what the auctions in memory leave of the heap
+     * @param onOpened runs once the store has all of it, and may run again
      */
-    Reopening(Self self, KeyShare share, Auction auction, IntSupplier entriesLeft) {
+    Reopening(Self self, KeyShare share, Auction auction, IntSupplier entriesLeft, Runnable onOpened) {
         this.self = self;
         this.share = share;
         this.auction = auction;
         this.cut = auction.cut(self.shard()).orElseThrow();
         this.entriesLeft = entriesLeft;
-        this.fetchedNs = self.host().monotonicNs();
+        this.onOpened = onOpened;
+        onProgress();
         this.part = isHeapFree() ? new Part(1, self.cluster().size()) : new Part(firstOwner(), firstOwner());
     }
 
     void tick() {
-        if (part.opening.opened().isPresent()) {
-            ownerAfter(part.lastOwner).ifPresent(this::takeOnly);
-        } else if (part.firstOwner < part.lastOwner && (!isHeapFree() || part.isExhausted())) {
+        if (part.opening.opened().isEmpty()
+                && part.firstOwner < part.lastOwner
+                && (!isHeapFree() || part.isExhausted())) {
             takeOnly(firstOwner());
         }
         part.lanes.round();
@@ -104,7 +115,7 @@ final class Reopening {
             part.batches += arrived;
             onProgress();
         }
-        part.opening.advance();
+        advance();
     }
 
     void onBatches(int sender, LaneMessage.Batches batches) {
@@ -121,12 +132,32 @@ final class Reopening {
     }
 
     void stop() {
-        part.lanes.stop();
-        part.opening.stop();
+        stopped = true;
+        part.stop();
+    }
+
+    private void advance() {
+        part.opening.advance();
+        if (part.opening.opened().isPresent()) {
+            ownerAfter(part.lastOwner)
+                    .ifPresentOrElse(this::takeOnly, () -> self.store().afterSync(onOpened));
+        }
+    }
+
+    private void advanceSoon() {
+        if (!advanceDue) {
+            advanceDue = true;
+            self.host().after(Duration.ZERO, () -> {
+                advanceDue = false;
+                if (!stopped) {
+                    advance();
+                }
+            });
+        }
     }
 
     private void takeOnly(int owner) {
-        stop();
+        part.stop();
         onProgress();
         part = new Part(owner, owner);
     }
@@ -153,5 +184,6 @@ final class Reopening {
 
     private void onProgress() {
         fetchedNs = self.host().monotonicNs();
+        advanceSoon();
     }
 }

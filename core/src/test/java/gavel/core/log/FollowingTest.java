@@ -231,7 +231,8 @@ class FollowingTest {
         net.runMs(10);
         LogArchive archive = net.log(3).archive();
         CertifiedCheckpoint last = archive.checkpoint(height).orElseThrow();
-        var pages = Instruction.Inherit.from(old.cluster, last, archive.pages(last.checkpoint()));
+        var pages = Instruction.Inherit.from(
+                old.cluster, last, archive.paged(height).orElseThrow().pages());
         Account before = net.log(1).ledger().account("alice").orElseThrow();
 
         use(old.next(3));

@@ -2,6 +2,7 @@ package gavel.core.refill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.Liveness;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.RefillMessage;
@@ -35,6 +36,18 @@ class SlowRefillTest {
         shard.replaceFirstDisk();
         assertThat(shard.refillsWithin(Duration.ofSeconds(3L * needed))).isTrue();
         assertThat(carried[0]).isBetween(needed, needed * 5 / 4);
+    }
+
+    @Test
+    void smallAuctionsTakeRoundTripsAndNotHeartbeats() {
+        int days = 12;
+        for (int day = 1; day <= days; day++) {
+            shard.list("day-" + day, Duration.ofSeconds(2));
+        }
+        shard.agenda.runFor(Duration.ofSeconds(20));
+        assertThat(shard.validator(2).log().ledger().endedCount()).isEqualTo(days + 1);
+        shard.replaceFirstDisk();
+        assertThat(shard.refillsWithin(Liveness.HEARTBEAT.multipliedBy(days))).isTrue();
     }
 
     @Test

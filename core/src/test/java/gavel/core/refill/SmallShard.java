@@ -94,11 +94,16 @@ final class SmallShard {
 
     /** Lists another auction, and cancels it before any bid. */
     void listAndCancel(String name) {
-        Listing listing = new Listing(name, Duration.ofHours(2).toNanos(), List.of(Listing.Lot.named("north")));
+        order(new Instruction.Cancel(list(name, Duration.ofHours(2)), "storm"));
+    }
+
+    /** Lists another auction, which gets no bids. */
+    Digest list(String name, Duration closeIn) {
+        Listing listing = new Listing(name, agenda.nowNs() + closeIn.toNanos(), List.of(Listing.Lot.named("north")));
         Digest id = listing.id(KEYS.cluster());
         order(new Instruction.ListAuction(
                 listing, new Sealer(KEYS.cluster(), id).reserves(List.of(Money.ZERO), random)));
-        order(new Instruction.Cancel(id, "storm"));
+        return id;
     }
 
     void bidAt(int validator) {
