@@ -15,8 +15,7 @@ And cancellations are compared by date, so a drop takes the earlier of this mach
 
 **The first fix was incomplete,** as another independent model tester showed twice. It dropped the cancellation only for a close that had passed, but a folder without notes also refuses
 what another let through. And on a fast clock the drop was dated before that machine's own attempt. Now every such refusal drops it, and a cancellation signs the log's height whenever a quorum gives one in 2 s.
-One that was given without a quorum, from a clock that is ahead by more than the time to its repeat, and that no validator got, can still outlive the drop. Dating it by the validators' clocks would let liars choose the date.
-Likewise one from a slow clock can be refused just after a drop. `CancellationsTest.aDropEndsOneThatWasGivenWithoutAQuorumFromAFastClock` is expected to fail.
+One that is given without a quorum [signs a height too](bug-cancellation-goes-by-its-clock.md).
 
 **An option that lost.** Having voters refuse a listing whose close has passed would cover one of the three cases, and put clocks into the ledger.
 

@@ -13,9 +13,5 @@ not ready it looks for 2q - n again. The number of requests is the same, and six
 **What has no fix.** The board's page, its keys and its answers all come from the validator that serves it, so a liar would leave out any check that the page made.
 A browser cannot pin another validator's key either. The desk, which runs on the trader's machine, believes only 2q - n.
 
-A process cannot tell from a slot, which is a hash, that another shard has it, so `excluded` speaks only for the shard that was asked. The question is the same
-bytes at the right shard and at a wrong one. Refusing questions that name no account would leave released clients polling for good. Asking the other shards would make
-every honest `excluded` wait for all of them to be up, and need seven answers from each. The API says what the word means, and Gavel's clients always ask the account's shard.
-
-**Test.** `ReaderTest.liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks`. `TallyingTest.noShardCallsARevealedSlotExcluded`, and "the board does not show a stage
-that only its own validator claims" in `web/test/browser.test.ts`, are expected to fail.
+**Test.** `ReaderTest.liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks`. "The board does not show a stage
+that only its own validator claims" in `web/test/browser.test.ts`, is expected to fail.

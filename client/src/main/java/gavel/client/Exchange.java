@@ -72,28 +72,65 @@ public final class Exchange {
     /** Gives the cancellation to every validator, so that they hold it even while they lack a quorum. */
     public Cancellation cancel(Digest auction, String reason) {
         Instruction cancel = new Instruction.Cancel(auction, reason);
-        // Without a quorum there is no height to sign, and only its date can say which orders it follows.
-        CompletableFuture<Order> signed = client.answersWithoutQuorum() > 0
-                ? CompletableFuture.completedFuture(sign(cancel))
-                : height().orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS)
-                        .handleAsync(
-                                (height, failure) -> sign(failure == null ? new Order.After(height, cancel) : cancel));
-        return new Cancellation(Futures.then(signed.copy(), this::send), Futures.then(signed.copy(), this::holders));
+        CompletableFuture<Order> signed =
+                Futures.map(heightWithOrWithoutQuorum(), height -> sign(new Order.After(height, cancel)));
+        Cancellation sent = new Cancellation(
+                Futures.then(signed.copy(), this::send),
+                Futures.then(signed.copy(), this::holders)
+                        .completeOnTimeout(
+                                new Cancellation.Holders(0, 0),
+                                2 * HEIGHT_PATIENCE_S + HOLDER_PATIENCE_S,
+                                TimeUnit.SECONDS));
+        var _ = CompletableFuture.allOf(sent.outcome(), sent.holders()).whenComplete((_, _) -> signed.cancel(false));
+        return sent;
+    }
+
+    private CompletableFuture<Long> heightWithOrWithoutQuorum() {
+        CompletableFuture<Long> proved = provedHeight();
+        if (client.answersWithoutQuorum() > 0) {
+            return proved;
+        }
+        CompletableFuture<Long> either =
+                height().orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS).exceptionallyCompose(_ -> proved);
+        var _ = either.whenComplete((_, _) -> proved.cancel(false));
+        return either;
+    }
+
+    /**
+     * The highest that a validator in reach can prove, or that of the first to come back. A liar cannot raise it. If it
+     * is too low, those who know better do not say that they hold the cancellation.
+     */
+    private CompletableFuture<Long> provedHeight() {
+        Call call = Call.get(Urls.CANCELLATIONS);
+        Function<Reply, Long> read = reply -> reply.as(Replies.LatestCommit.class)
+                .commit()
+                .map(commit -> Reader.verified(commit, commit.verify(cluster)).height())
+                .orElse(0L);
+        return Futures.then(
+                askEach(call, read, HEIGHT_PATIENCE_S),
+                heights -> heights.isEmpty()
+                        ? new Inquiry<>(client, 0, call, read).patiently().proven()
+                        : CompletableFuture.completedFuture(Collections.max(heights)));
     }
 
     private CompletableFuture<Cancellation.Holders> holders(Order order) {
         Call call = Call.post(Urls.CANCELLATIONS, Wire.encode(order));
+        return Futures.map(
+                askEach(call, reply -> reply.as(Replies.Holding.class).holds(), HOLDER_PATIENCE_S),
+                said -> new Cancellation.Holders(said.size(), Collections.frequency(said, true)));
+    }
+
+    /** What the first shard's processes say in time. */
+    private <T> CompletableFuture<List<T>> askEach(Call call, Function<Reply, T> read, int seconds) {
         var answers = IntStream.rangeClosed(1, cluster.size())
                 .mapToObj(validator -> client.call(validator, 0, call)
-                        .thenApply(reply ->
-                                Optional.of(reply.as(Replies.Holding.class).holds()))
-                        .orTimeout(HOLDER_PATIENCE_S, TimeUnit.SECONDS)
+                        .thenApplyAsync(reply -> Optional.of(read.apply(reply)))
+                        .orTimeout(seconds, TimeUnit.SECONDS)
                         .exceptionally(_ -> Optional.empty()))
                 .toList();
-        return Futures.map(Futures.all(answers), all -> {
-            List<Boolean> said = all.stream().flatMap(Optional::stream).toList();
-            return new Cancellation.Holders(said.size(), Collections.frequency(said, true));
-        });
+        return Futures.map(
+                Futures.all(answers),
+                all -> all.stream().flatMap(Optional::stream).toList());
     }
 
     /**
@@ -141,8 +178,7 @@ public final class Exchange {
      * validators already hold.
      */
     public CompletableFuture<Outcome> drop(Instruction.Drop drop) {
-        // A cancellation that is given without a quorum is compared by date, so a fast clock here would shut out the
-        // later ones of other machines.
+        // The orders of clients up to 2.0.0 are compared by date, so a fast clock here would shut out their later ones.
         return Futures.then(
                 client.reader().clockNs(),
                 clockNs -> Futures.then(

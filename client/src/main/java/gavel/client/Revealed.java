@@ -89,7 +89,7 @@ record Revealed(Client client, Summary trusted) {
     }
 
     private Inquiry<List<Fate>> fatesInquiry(int shard, List<Digest> slots) {
-        Call call = Call.post(Urls.fates(trusted.auction()), Wire.concat(slots.toArray()));
+        Call call = Call.post(Urls.fates(trusted.auction()) + "?shard=" + shard, Wire.concat(slots.toArray()));
         return new Inquiry<>(client, shard, call, reply -> readFates(slots, reply)).patiently();
     }
 

@@ -15,13 +15,13 @@ import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExchangeTest extends OnScriptedCluster {
     private static final Instruction SUSPEND = new Instruction.Suspend("anna", true);
+    private static final Instruction CANCEL = new Instruction.Cancel(Digest.ZERO, "storm");
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1_000})
@@ -54,24 +54,46 @@ class ExchangeTest extends OnScriptedCluster {
                 .matches(failure -> !failure.isRefusal());
     }
 
-    /** The client gives up on a height that is slow to come, so only a quick answer shows anything. */
     @Test
-    void aCancellationSignsTheHeightIfItComes() {
-        servers.script = asked -> asked.reply(
-                switch (asked.path()) {
-                    case Urls.HEIGHT -> new Replies.Height(40);
-                    case Urls.CANCELLATIONS -> new Replies.Holding(true);
-                    default -> new OrderReply(new Outcome.Repeated(), Optional.empty());
-                });
-        Exchange exchange = network.client().exchange(servers.exchange);
-        assertThat(IntStream.range(0, 10)
-                        .mapToObj(_ -> {
-                            servers.heard.clear();
-                            Futures.await(exchange.cancel(Digest.ZERO, "storm").outcome());
-                            return signed();
-                        })
-                        .anyMatch(new Order.After(40, new Instruction.Cancel(Digest.ZERO, "storm"))::equals))
-                .isTrue();
+    void aCancellationWithoutAQuorumSignsTheHighestBlockThatIsProved() {
+        Replies.LatestCommit forged = new Replies.LatestCommit(Optional.of(servers.commit(1_000, LIARS)));
+        Replies.LatestCommit sound = new Replies.LatestCommit(Optional.of(servers.commit(40, ScriptedCluster.QUORUM)));
+        cancel(asked -> asked.reply(asked.validator() <= LIARS ? forged : sound));
+        assertThat(signed()).isEqualTo(new Order.After(40, CANCEL));
+    }
+
+    @Test
+    void aCancellationIsNotSignedUntilSomebodyGivesAHeight() {
+        AtomicInteger questions = new AtomicInteger();
+        Replies.LatestCommit sound = new Replies.LatestCommit(Optional.of(servers.commit(40, ScriptedCluster.QUORUM)));
+        cancel(asked -> {
+            if (questions.incrementAndGet() <= ScriptedCluster.SIZE) {
+                asked.fail(503, "busy");
+            } else {
+                asked.reply(sound);
+            }
+        });
+        assertThat(signed()).isEqualTo(new Order.After(40, CANCEL));
+    }
+
+    private void cancel(ScriptedCluster.Script latestCommit) {
+        servers.script = asked -> {
+            switch (asked.path()) {
+                case Urls.HEIGHT -> asked.fail(503, "it is still catching up with its peers");
+                case Urls.ORDERS -> asked.reply(new OrderReply(new Outcome.Repeated(), Optional.empty()));
+                default -> {
+                    if (asked.body().length == 0) {
+                        latestCommit.answer(asked);
+                    } else {
+                        asked.reply(new Replies.Holding(true));
+                    }
+                }
+            }
+        };
+        Futures.await(network.client()
+                .exchange(servers.exchange)
+                .cancel(Digest.ZERO, "storm")
+                .outcome());
     }
 
     private void order(ScriptedCluster.Script height, Outcome unproved) {

@@ -12,6 +12,9 @@ import gavel.protocol.file.PinnedTrust;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Commit;
+import gavel.protocol.log.Phase;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
@@ -44,6 +47,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -151,14 +155,17 @@ public final class ScriptedCluster implements AutoCloseable {
                 0,
                 Entries.NONE.tree().root(),
                 new ReceiptHeader.Link(Digest.ZERO, tree.root(), Times.nowNs()));
-        Certificate certificate = Certificate.of(IntStream.rangeClosed(1, votes)
-                .mapToObj(v -> Vote.cast(cluster, 0, header.digest(), v, 1, Boots.none(SIZE), identities.get(v - 1)))
-                .toList());
         return new Answers(
-                List.of(new CertifiedHeader(header, certificate)),
+                List.of(new CertifiedHeader(header, certify(header.digest(), votes))),
                 IntStream.range(0, entries.count())
                         .<Answers.Answer>mapToObj(i -> new Answers.Acknowledged(0, tree.path(i)))
                         .toList());
+    }
+
+    /** A block at this height, with so many votes. */
+    Commit commit(long height, int votes) {
+        BlockHeader header = new BlockHeader(height, Digest.ZERO, Digest.ZERO, Optional.empty());
+        return new Commit(0, header, certify(Phase.COMMIT.statement(0, header), votes));
     }
 
     void stop(int validator) {
@@ -173,6 +180,12 @@ public final class ScriptedCluster implements AutoCloseable {
     public void close() {
         servers.forEach(server -> server.close().awaitUninterruptibly());
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private Certificate certify(Digest statement, int votes) {
+        return Certificate.of(IntStream.rangeClosed(1, votes)
+                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(SIZE), identities.get(v - 1)))
+                .toList());
     }
 
     private synchronized int turn(int validator) {

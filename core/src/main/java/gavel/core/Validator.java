@@ -13,6 +13,7 @@ import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.message.RefillMessage;
 import gavel.core.message.ResultMessage;
+import gavel.core.message.SlotsMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
 import gavel.core.opening.Shares;
@@ -21,6 +22,7 @@ import gavel.core.recovery.Memory;
 import gavel.core.recovery.Recovery;
 import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.Refill;
+import gavel.core.tally.OtherShards;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
 import gavel.crypto.sign.SigningKey;
@@ -55,6 +57,7 @@ public final class Validator {
     private final Results results;
     private final Shares shares;
     private final ResultCopier copier;
+    private final OtherShards otherShards;
     private final ControlLog log;
     private final HeapBudget heap;
     private final Refill refill;
@@ -78,6 +81,7 @@ public final class Validator {
         this.results = new Results(self);
         this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
+        this.otherShards = new OtherShards(self, results);
         this.heap = new HeapBudget(self, runs.values());
         this.log = new ControlLog(self, heap::lotsThatFit, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
@@ -112,6 +116,10 @@ public final class Validator {
 
     public Results results() {
         return results;
+    }
+
+    public OtherShards otherShards() {
+        return otherShards;
     }
 
     public Shares shares() {
@@ -170,6 +178,7 @@ public final class Validator {
                 run(it.auction()).ifPresentOrElse(run -> run.onMessage(from, it), () -> refill.onMessage(from, it));
             case TallyMessage it -> run(it.auction()).ifPresent(run -> run.onMessage(from, it));
             case ResultMessage it -> copier.onMessage(from, it);
+            case SlotsMessage it -> otherShards.onMessage(from, it);
             case Message.Heartbeat it when neighbour -> self.liveness().heartbeat(sender, it);
             case Message.Ping(long sentNs) -> self.send(from, new Message.Echo(sentNs));
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);

@@ -136,9 +136,9 @@ final class Agreement {
         return locks;
     }
 
-    /** Whether this process, in any boot, may have voted for a next block that could close the auction. */
-    boolean mayHaveVotedToClose(Digest auction) {
-        return candidates.anyMatch(body -> Cancellations.mayClose(body, auction));
+    /** Whether this process, in any boot, may have voted for a next block that would defeat the auction's cancellation. */
+    boolean mayHaveVotedAgainstCancelling(Digest auction) {
+        return candidates.anyMatch(body -> cancellations.defeats(body, auction));
     }
 
     void onEcho(int sender, long sentNs) {

@@ -26,7 +26,7 @@ final class Cancellations {
     private final Store store;
     private final Ledger ledger;
 
-    /** The first for each auction. */
+    /** One for each auction. */
     private final Map<Digest, Order> held = new LinkedHashMap<>();
 
     Cancellations(Store store, Ledger ledger) {
@@ -44,17 +44,17 @@ final class Cancellations {
     }
 
     /** Whether the auction's close entry may come with this block or because of it. It may wait for another's settlement. */
-    static boolean mayClose(Body body, Digest auction) {
+    private static boolean mayClose(Body body, Digest auction) {
         return body.commands().stream()
                 .anyMatch(command -> command instanceof Command.Settle
                         || (command instanceof Command.Close close
                                 && close.auction().equals(auction)));
     }
 
-    /** Holds a verified command if it is the first to cancel an open auction. */
+    /** Holds a verified command if it is the first to cancel an open auction, or was signed at a later block than that. */
     void offer(Command command) {
         target(command)
-                .filter(id -> !held.containsKey(id) && canCancel((Order) command))
+                .filter(id -> isLatest(id, (Order) command) && canCancel((Order) command))
                 .ifPresent(id -> {
                     held.put(id, (Order) command);
                     STORED.put(store, (Order) command, id);
@@ -76,7 +76,12 @@ final class Cancellations {
 
     /** Whether a held cancellation must come before this block. */
     boolean precede(Body body) {
-        return held.keySet().stream().anyMatch(auction -> mayClose(body, auction) || overtakes(body, auction));
+        return held.keySet().stream().anyMatch(auction -> defeats(body, auction));
+    }
+
+    /** Whether a cancellation of the auction that is signed by now may come too late after this block. */
+    boolean defeats(Body body, Digest auction) {
+        return mayClose(body, auction) || overtakes(body, auction);
     }
 
     /** The exchange may have been told that a held cancellation is certain. */
@@ -95,6 +100,15 @@ final class Cancellations {
                 STORED.delete(store, auction);
             }
         }
+    }
+
+    /** A block that this process has yet to see may have overtaken the one that it holds. */
+    private boolean isLatest(Digest auction, Order order) {
+        Order earlier = held.get(auction);
+        return earlier == null
+                || (earlier.content() instanceof Order.After old
+                        && order.content() instanceof Order.After fresh
+                        && old.height() < fresh.height());
     }
 
     private boolean canCancel(Order order) {

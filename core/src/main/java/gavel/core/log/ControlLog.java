@@ -114,14 +114,16 @@ public final class ControlLog {
 
     /**
      * Takes a verified cancellation, also with no quorum and during recovery. It replies true once one for that auction is
-     * on this disk, if this process has voted for no block that could close the auction, and so never will.
+     * on this disk, if this process has voted for no block that could defeat it, and so never will.
      */
     public void holdCancellation(Order order, Consumer<Boolean> reply) {
         Digest auction = Cancellations.target(order).orElseThrow();
         cancellations.offer(order);
         pool.submit(order);
         boolean holds = cancellations.holds(auction)
-                && agreement.filter(it -> !it.mayHaveVotedToClose(auction)).isPresent();
+                && agreement
+                        .filter(it -> !it.mayHaveVotedAgainstCancelling(auction))
+                        .isPresent();
         self.store().afterSync(() -> reply.accept(holds));
     }
 

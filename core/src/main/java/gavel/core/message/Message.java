@@ -16,6 +16,7 @@ public sealed interface Message
                 LogMessage,
                 TallyMessage,
                 ResultMessage,
+                SlotsMessage,
                 RefillMessage,
                 HoldingsMessage {
     /** No encoded message is longer. */

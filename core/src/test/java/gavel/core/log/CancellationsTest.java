@@ -12,11 +12,14 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.log.Phase;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cancellation given without a quorum, among 7 validators of which 5 make one. */
@@ -79,19 +82,44 @@ class CancellationsTest {
         assertThat(stageOnceDecided()).isEqualTo(Stage.CLOSED);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a cancellation that is given without a quorum is compared with a drop by its machine's clock",
-            withExceptions = AssertionError.class)
-    void aDropEndsOneThatWasGivenWithoutAQuorumFromAFastClock() {
-        Order drop = market.order(Instruction.Drop.cancellations(market.id("day")));
-        Order earlier = Order.sign(
-                market.keys.cluster(), market.keys.exchange(), drop.issuedNs() + 60_000_000_000L, cancel.instruction());
+    @ParameterizedTest
+    @CsvSource({"1, 60, OPEN", "2, -60, CANCELLED"})
+    void itsHeightAndNotItsClockSaysWhetherADropEndsIt(long height, long aheadS, Stage expected) {
+        Order drop = Order.sign(
+                market.keys.cluster(),
+                market.keys.exchange(),
+                Duration.ofHours(1).toNanos(),
+                Instruction.Drop.cancellations(market.id("day")));
         net.log(1).submit(drop);
         net.msUntilHeight(2);
-        net.log(1).submit(earlier);
+        net.log(1).submit(signedAt(height, drop.issuedNs() + aheadS * 1_000_000_000L));
         net.msUntilHeight(3);
-        assertThat(stage(net.log(2))).isEqualTo(Stage.OPEN);
+        assertThat(stage(net.log(2))).isEqualTo(expected);
+    }
+
+    @Test
+    void nobodyClaimsToHoldOneThatALockedDropWillEnd() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT;
+        net.log(1).submit(market.order(Instruction.Drop.cancellations(market.id("day"))));
+        net.msUntil(() -> net.logs().stream().allMatch(log -> log.state().lock().isPresent()));
+        assertThat(hold(signedAt(1, cancel.issuedNs()), 1, 2, 3, 4, 5, 6, 7)).containsOnly(false);
+    }
+
+    @Test
+    void aHolderThatMissedADropKeepsTheOneThatFollowsIt() {
+        net.runMs(1000);
+        net.kill(7, 0);
+        net.log(1).submit(market.order(Instruction.Drop.cancellations(market.id("day"))));
+        net.msUntilHeight(2);
+        net.lose = _ -> true;
+        net.start(7);
+        hold(signedAt(1, cancel.issuedNs()), 7);
+        assertThat(hold(signedAt(2, cancel.issuedNs()), 7)).containsOnly(true);
+        net.kill(7, 0);
+        net.lose = _ -> false;
+        net.start(7);
+        net.runMs(10_000);
+        assertThat(stage(net.log(2))).isEqualTo(Stage.CANCELLED);
     }
 
     @Test
@@ -176,9 +204,18 @@ class CancellationsTest {
         assertThat(stage(forked.log(7))).isNotEqualTo(Stage.CLOSED);
     }
 
+    private Order signedAt(long height, long issuedNs) {
+        return Order.sign(
+                market.keys.cluster(), market.keys.exchange(), issuedNs, new Order.After(height, cancel.instruction()));
+    }
+
     private List<Boolean> hold(int... validators) {
+        return hold(cancel, validators);
+    }
+
+    private List<Boolean> hold(Order order, int... validators) {
         List<Boolean> replies = new ArrayList<>();
-        IntStream.of(validators).forEach(validator -> net.log(validator).holdCancellation(cancel, replies::add));
+        IntStream.of(validators).forEach(validator -> net.log(validator).holdCancellation(order, replies::add));
         net.msUntil(() -> replies.size() == validators.length);
         return replies;
     }

@@ -9,6 +9,7 @@ import gavel.core.TestCluster;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.Message;
 import gavel.core.message.ResultMessage;
+import gavel.core.message.SlotsMessage;
 import gavel.core.message.TallyMessage;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -57,6 +58,7 @@ final class Tallies {
         final ManualHost host;
         final Results results;
         final ResultCopier copier;
+        final OtherShards otherShards;
         final Tallying tallying;
         boolean opened = true;
         boolean complete = true;
@@ -70,6 +72,7 @@ final class Tallies {
             self.activate();
             results = new Results(self);
             copier = new ResultCopier(self, results);
+            otherShards = new OtherShards(self, results);
             Opened amounts = new Opened(
                     Map.of(
                             LANE,
@@ -204,6 +207,7 @@ final class Tallies {
         if (process != null && random.nextDouble() >= loss) {
             switch (Wire.decode(Message.class, Wire.encode(Message.class, forge.apply(from, sent)))) {
                 case TallyMessage message -> process.tallying.onMessage(from, message);
+                case SlotsMessage message -> process.otherShards.onMessage(from, message);
                 case ResultMessage message -> process.copier.onMessage(from, message);
                 default -> throw new AssertionError(sent);
             }

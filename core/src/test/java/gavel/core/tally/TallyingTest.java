@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.ManualHost;
 import gavel.core.Peer;
 import gavel.core.message.ResultMessage;
+import gavel.core.message.SlotsMessage;
 import gavel.core.message.TallyMessage;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Command;
@@ -19,12 +20,12 @@ import gavel.protocol.tally.Settlement;
 import gavel.protocol.tally.SlotFate;
 import gavel.protocol.tally.Tally;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TallyingTest {
     @ParameterizedTest
@@ -89,16 +90,34 @@ class TallyingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a process has only its own shard's rows, and cannot tell from a slot that it is another's",
-            withExceptions = AssertionError.class)
-    void noShardCallsARevealedSlotExcluded() {
-        Tallies day = new Tallies(2);
-        day.runMs(150);
-        Tallies.Bid elsewhere =
-                day.bids.stream().filter(bid -> bid.shard() == 1).findFirst().orElseThrow();
-        assertThat(day.at(1, 0).results.fate(day.auction.id(), elsewhere.slot()))
-                .isNotEqualTo(new SlotFate.Excluded());
+    void aSlotIsInNoOtherShardOnlyOnceEachHasSaidSo() {
+        Tallies day = new Tallies(3);
+        day.runMs(200);
+        Digest elsewhere = day.bids.stream()
+                .filter(bid -> bid.shard() == 2)
+                .findFirst()
+                .orElseThrow()
+                .slot();
+        assertThat(search(day, Digest.ZERO, elsewhere)).containsExactly(new OtherShards.Finding.RevealedIn(2));
+        assertThat(search(day, Digest.ZERO)).containsExactly(new OtherShards.Finding.None());
+
+        day.forge = (from, message) -> from.shard() == 2 && message instanceof SlotsMessage.Searched it
+                ? new SlotsMessage.Searched(it.id() + 1, true, false)
+                : message;
+        assertThat(search(day, elsewhere))
+                .as("with an answer to another question")
+                .isEmpty();
+
+        day.forge = (_, message) -> message;
+        day.start(new Peer(1, 2), new ManualHost());
+        assertThat(search(day, elsewhere)).containsExactly(new OtherShards.Finding.Unknown());
+    }
+
+    private static List<OtherShards.Finding> search(Tallies day, Digest... slots) {
+        List<OtherShards.Finding> findings = new ArrayList<>();
+        day.at(1, 1).otherShards.search(day.auction.id(), List.of(slots), findings::add);
+        day.runMs(20);
+        return findings;
     }
 
     @Test

@@ -79,6 +79,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.ACCOUNTS, accounts::accounts),
                 post(Urls.ORDERS, new OrderRoute(backend)::order),
                 get(Urls.HEIGHT, exchange::height),
+                get(Urls.CANCELLATIONS, exchange::latestCommit),
                 post(Urls.CANCELLATIONS, exchange::cancellation),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),

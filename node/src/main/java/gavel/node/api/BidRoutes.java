@@ -6,7 +6,6 @@ import gavel.node.net.Incoming;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
-import gavel.protocol.api.Replies;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -34,11 +33,13 @@ final class BidRoutes {
             new Bodies(Limits.SLOTS * Digest.SIZE, "a request has at most " + Limits.SLOTS + " slots", 8 << 20);
     private final FairQueue entryQueue;
     private final FairQueue lookupQueue;
+    private final FateRoute fates;
 
     BidRoutes(Backend backend) {
         this.backend = backend;
         this.entryQueue = backend.queueForCore(ENTRIES_TURN, MOST_QUEUED);
         this.lookupQueue = backend.queueForCore(LOOKUPS_TURN, MOST_QUEUED);
+        this.fates = new FateRoute(backend);
     }
 
     /** The hot path: one copy, one check of form, and one hop to the core and back. */
@@ -77,16 +78,7 @@ final class BidRoutes {
     }
 
     void fates(Request request) {
-        Digest auction = request.auction();
-        slots(
-                request,
-                slots -> backend.slowly(request, () -> {
-                    backend.requireUnarchived(auction);
-                    var results = backend.validator().results();
-                    request.replyEncoded(request.encode(new Replies.Fates(slots.stream()
-                            .map(slot -> results.fate(auction, slot))
-                            .toList())));
-                }));
+        slots(request, slots -> fates.answer(request, slots));
     }
 
     /** A core that is behind is so both when it takes the entries and when it gives their receipts. */

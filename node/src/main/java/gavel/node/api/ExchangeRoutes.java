@@ -39,6 +39,14 @@ final class ExchangeRoutes {
         });
     }
 
+    /** Also while it recovers, as it does until there is a quorum. */
+    void latestCommit(Request request) {
+        request.on(
+                backend.core(),
+                () -> request.reply(new Replies.LatestCommit(
+                        backend.validator().log().state().commit())));
+    }
+
     void height(Request request) {
         CurrentLedger.read(
                 backend,

@@ -183,6 +183,12 @@ paths:
       summary: What became of slots, from their account's shard, after the result
       parameters:
         - $ref: "#/components/parameters/auction"
+        - name: shard
+          in: query
+          description: >-
+            The shard that went into the slots' hashes. Any other answers 421. Without it, a process that lacks a slot asks
+            its validator's other shards, and answers 421 if one has the slot, or 503 if one cannot tell.
+          schema: {type: integer, minimum: 0}
       requestBody:
         required: true
         description: Up to 256 slots of 32 bytes, end to end.
@@ -191,8 +197,8 @@ paths:
       responses:
         "200":
           description: >-
-            One for each slot. `excluded` means that it is not in this shard's revealed set. It has no proof, and is final from
-            2q - n validators of the account's shard; any other shard says it of every such slot. `unknown` means that this
+            One for each slot. `excluded` means that it is not in the revealed set. It has no proof, and is final from
+            2q - n validators. `unknown` means that this
             process has no result and rows, as for an auction that is cancelled or not listed.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Fates"}}
@@ -407,6 +413,16 @@ paths:
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cancellations:
+    get:
+      operationId: latestCommit
+      summary: The latest block that this process can prove, whose height a cancellation names when there is no quorum
+      responses:
+        "200":
+          description: Empty if it knows of none. The log may be longer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.LatestCommit"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: holdCancellation
       summary: Have this process of the first shard hold a cancellation, with or without a quorum
@@ -417,7 +433,7 @@ paths:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
-          description: Whether it is on this disk, ahead of any vote here that could close the auction.
+          description: Whether it is on this disk, ahead of any vote here that could close the auction or overtake it.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Holding"}}
             application/vnd.gavel.wire: {}
@@ -1407,6 +1423,11 @@ components:
       required: [used]
       properties:
         used: {type: boolean}
+    Replies.LatestCommit:
+      type: object
+      required: []
+      properties:
+        commit: {$ref: "#/components/schemas/Commit"}
     Replies.OwnEntries:
       type: object
       required: [sums, entries, more]

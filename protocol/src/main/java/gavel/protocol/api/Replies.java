@@ -6,6 +6,7 @@ import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.log.Block;
+import gavel.protocol.log.Commit;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.SlotFate;
@@ -78,7 +79,10 @@ public final class Replies {
     /** How many blocks the log has, counting every one that was committed before the request. */
     public record Height(long height) {}
 
-    /** Whether the validator has a cancellation on its disk, and has given no vote that could close that auction. */
+    /** The latest that a process knows of, with or without a quorum. The log has at least that many blocks. */
+    public record LatestCommit(Optional<Commit> commit) {}
+
+    /** Whether the validator has a cancellation on its disk, and has given no vote that could defeat it. */
     public record Holding(boolean holds) {}
 
     /** The digest of an unsettled auction's listing with its sealed reserves. */

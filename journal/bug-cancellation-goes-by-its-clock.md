@@ -1,0 +1,20 @@
+# A cancellation without a quorum was ordered by its machine's clock
+
+**Found by** an independent model tester of [drops](bug-attempt-outlives-refusal.md), whose fix left this case.
+
+**How it showed.** From a fast clock, such a cancellation outlived a `postpone` that had refused its repeat, and voided the bids. From a slow one, it was refused just after such a refusal.
+
+**Cause.** An order signs the log's height, and that took a quorum's word: too high a figure from a liar would let the order outlive its repeat. Without one, only the date was left.
+
+**Fix.** A commit proves a height by itself. The client asks every validator for its latest, also those that still recover, and signs the highest that verifies.
+That is never above the log, so every later drop ends the cancellation. It is below an earlier drop only if no honest validator in reach knows of that drop. Those that do then
+do not count as holders, so the command never calls such a cancellation certain. If nobody answers, nothing is signed until somebody does.
+
+Two more faults lay beside it. A validator that had voted for a drop still said that it held a cancellation which that drop would end.
+And one that had missed a drop kept the ended attempt on its disk in place of the new one.
+
+**An option that lost.** Dating it by the validators' clocks would let liars choose the date.
+
+**Cost.** One more question to each validator, and up to 2 s if one is silent. Clients up to 2.0.0 sign no height in any order, so only dates can place theirs.
+
+**Test.** `ExchangeTest.aCancellationWithoutAQuorumSignsTheHighestBlockThatIsProved` and the case after it, and three in `CancellationsTest`.
