@@ -9,7 +9,6 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
@@ -32,13 +31,7 @@ final class DeskServer implements AutoCloseable {
     private final Executor threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final ListeningTransport transport = new ListeningTransport();
-    private final Vertx vertx = Vertx.builder()
-            .withTransport(transport)
-            .with(new VertxOptions()
-                    .setEventLoopPoolSize(1)
-                    .setUseDaemonThread(true)
-                    .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
-            .build();
+    private final Vertx vertx = transport.vertx(new VertxOptions().setEventLoopPoolSize(1));
 
     /** Returns the address to open, which is as secret as the account's key while the desk runs. */
     String listen(Desk desk, int port) throws IOException {

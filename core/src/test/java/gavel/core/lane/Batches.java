@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** Entries, batches and votes of the {@link Bench}'s auction, as its bidders and peers would make them. Times are in ms. */
 final class Batches {
@@ -145,6 +146,20 @@ final class Batches {
         List<Votes> quorum =
                 Bench.PEERS.stream().map(peer -> votes(peer, batch, stampMs)).toList();
         return CertificateBundle.of(List.of(BatchCertificate.of(CLUSTER, batch.id(), quorum)), List.of());
+    }
+
+    static List<Batch> lane(LaneId id, int batches) {
+        return Stream.iterate(first(id, Entries.NONE), below -> after(below, Entries.NONE))
+                .limit(batches)
+                .toList();
+    }
+
+    /** Each is stamped as many ms as its batch's number. */
+    static CertificateBundle earlyCertificates(List<Batch> batches) {
+        List<BatchCertificate> certificates = batches.stream()
+                .flatMap(batch -> certificate(batch, batch.header().number()).certificates(CLUSTER).stream())
+                .toList();
+        return CertificateBundle.of(certificates, List.of());
     }
 
     static Tip tip(Batch batch, long stampMs) {

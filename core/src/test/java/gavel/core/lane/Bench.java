@@ -25,7 +25,9 @@ import gavel.core.message.LaneMessage;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
+import gavel.protocol.close.Report;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.Claim;
@@ -250,6 +252,10 @@ final class Bench {
         // One tick proposes, and the next has its own vote.
         run(2 * TICK_MS);
         return reply;
+    }
+
+    void report(int peer, Cut claims) {
+        closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
     }
 
     List<String> logCut(Tip... points) {

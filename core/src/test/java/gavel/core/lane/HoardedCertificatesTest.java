@@ -1,6 +1,5 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.ALL;
 import static gavel.core.lane.Batches.AUCTION;
 import static gavel.core.lane.Batches.CLOSE_MS;
 import static gavel.core.lane.Batches.CLUSTER;
@@ -9,8 +8,10 @@ import static gavel.core.lane.Batches.after;
 import static gavel.core.lane.Batches.bid;
 import static gavel.core.lane.Batches.certificate;
 import static gavel.core.lane.Batches.cut;
+import static gavel.core.lane.Batches.earlyCertificates;
 import static gavel.core.lane.Batches.first;
 import static gavel.core.lane.Batches.firstAimedAt;
+import static gavel.core.lane.Batches.lane;
 import static gavel.core.lane.Batches.ns;
 import static gavel.core.lane.Batches.recording;
 import static gavel.core.lane.Batches.tip;
@@ -26,8 +27,6 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.Batch;
-import gavel.protocol.lane.BatchCertificate;
-import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Stamp;
@@ -38,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,9 +125,9 @@ class HoardedCertificatesTest {
         List<Batch> lane = lane(LANE, 2 * Lane.WINDOW);
         bench.runUntil(CLOSE_MS + 200);
         bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane), false));
-        report(2, cut(tip(lane.get(2), 3)));
-        report(3, cut());
-        report(4, cut());
+        bench.report(2, cut(tip(lane.get(2), 3)));
+        bench.report(3, cut());
+        bench.report(4, cut());
         bench.run(500);
         assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
 
@@ -142,13 +140,13 @@ class HoardedCertificatesTest {
         List<Batch> lane = lane(LANE, IN_A_MESSAGE);
         bench.spare = Limits.ENTRIES_PER_CERTIFICATE * (hasRoom ? lane.size() : lane.size() / 2);
         bench.runUntil(CLOSE_MS + 200);
-        report(
+        bench.report(
                 2,
                 new Cut(lane.stream()
                         .map(batch -> tip(batch, batch.header().number()))
                         .toList()));
-        report(3, cut(tip(first(new LaneId(3, 1), Entries.NONE), 1)));
-        report(4, cut(tip(first(new LaneId(4, 1), Entries.NONE), 1)));
+        bench.report(3, cut(tip(first(new LaneId(3, 1), Entries.NONE), 1)));
+        bench.report(4, cut(tip(first(new LaneId(4, 1), Entries.NONE), 1)));
         bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane), false));
         bench.run(500);
         for (int peer : List.of(3, 4)) {
@@ -157,7 +155,7 @@ class HoardedCertificatesTest {
                     new LaneMessage.Certified(
                             AUCTION, certificate(first(new LaneId(peer, 1), Entries.NONE), 1), false));
         }
-        report(1, cut());
+        bench.report(1, cut());
         bench.run(1_000);
 
         assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
@@ -226,23 +224,5 @@ class HoardedCertificatesTest {
                 .flatMap(message -> message.bundle().certificates(CLUSTER).stream())
                 .map(certificate -> new Stamp(certificate.number(), certificate.stampNs()))
                 .toList();
-    }
-
-    private void report(int peer, Cut claims) {
-        bench.closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
-    }
-
-    private static List<Batch> lane(LaneId id, int batches) {
-        return Stream.iterate(first(id, Entries.NONE), below -> after(below, Entries.NONE))
-                .limit(batches)
-                .toList();
-    }
-
-    /** Each is stamped as many ms as its batch's number. */
-    private static CertificateBundle earlyCertificates(List<Batch> batches) {
-        List<BatchCertificate> certificates = batches.stream()
-                .flatMap(batch -> certificate(batch, batch.header().number()).certificates(CLUSTER).stream())
-                .toList();
-        return CertificateBundle.of(certificates, List.of());
     }
 }

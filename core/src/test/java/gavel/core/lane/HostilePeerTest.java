@@ -1,6 +1,5 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.ALL;
 import static gavel.core.lane.Batches.AUCTION;
 import static gavel.core.lane.Batches.CLOSE_MS;
 import static gavel.core.lane.Batches.LANE;
@@ -17,8 +16,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.close.Cut;
-import gavel.protocol.close.Report;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CertificateBundle;
@@ -45,12 +42,12 @@ class HostilePeerTest {
 
     @Test
     void aReportThatKeepsGrowingCannotKeepTheCutChanging() {
-        report(3, cut());
-        report(4, cut());
+        bench.report(3, cut());
+        bench.report(4, cut());
         Batch top = one;
         for (int round = 0; round < 30; round++, top = after(top, Entries.NONE)) {
             bench.hear(2, new LaneMessage.Certified(AUCTION, certificate(top, 5 + round), false));
-            report(2, cut(tip(top, 5 + round)));
+            bench.report(2, cut(tip(top, 5 + round)));
             bench.run(50);
         }
 
@@ -102,9 +99,5 @@ class HostilePeerTest {
                 new Bench().restarted(Map.of(2, new Inheritance.Memory(shown, List.of(), List.of(), ackedNs)));
         restarted.propose(one);
         return restarted.lastVote().timeNs();
-    }
-
-    private void report(int peer, Cut claims) {
-        bench.closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
     }
 }

@@ -3,27 +3,20 @@ package gavel.core.lane;
 import static gavel.core.lane.Batches.ALL;
 import static gavel.core.lane.Batches.AUCTION;
 import static gavel.core.lane.Batches.CLOSE_MS;
-import static gavel.core.lane.Batches.CLUSTER;
 import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.certificate;
 import static gavel.core.lane.Batches.cut;
-import static gavel.core.lane.Batches.first;
+import static gavel.core.lane.Batches.earlyCertificates;
+import static gavel.core.lane.Batches.lane;
 import static gavel.core.lane.Batches.tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.Batch;
-import gavel.protocol.lane.BatchCertificate;
-import gavel.protocol.lane.CertificateBundle;
-import gavel.protocol.lane.LaneId;
 import gavel.protocol.quorum.Boots;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +33,7 @@ class LongBackingTest {
     void aCutThatNeedsSeveralAnswersIsAttested(boolean cutChanges) {
         List<Batch> lane = lane(LANE, 3 * IN_A_MESSAGE);
         bench.runUntil(CLOSE_MS + 200);
-        Bench.PEERS.forEach(peer -> report(peer, cut()));
+        Bench.PEERS.forEach(peer -> bench.report(peer, cut()));
         for (int round = 0; round < 5; round++) {
             bench.closing.onProposal(2, earlyCut(lane.subList(cutChanges ? 5 - round / 2 : 0, lane.size())));
             answerForARound(lane);
@@ -55,7 +48,7 @@ class LongBackingTest {
     void whatWasShownForOneCutBacksNoEarlierStampInTheNext() {
         List<Batch> lane = lane(LANE, 3);
         bench.runUntil(CLOSE_MS + 200);
-        Bench.PEERS.forEach(peer -> report(peer, cut()));
+        Bench.PEERS.forEach(peer -> bench.report(peer, cut()));
         bench.closing.onProposal(2, earlyCut(lane));
         answerForARound(lane);
         assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(1);
@@ -73,8 +66,8 @@ class LongBackingTest {
         List<Batch> lane = lane(LANE, 3 * IN_A_MESSAGE);
         Cut claims = earlyCut(lane);
         bench.runUntil(CLOSE_MS + 200);
-        report(1, cut());
-        report(3, cut());
+        bench.report(1, cut());
+        bench.report(3, cut());
         for (int boot = 1; boot <= 5; boot++) {
             Boots boots = new Boots(List.of(0, 0, 0, boot));
             bench.closing.onSealed(2, new Report(claims, ALL.vote(2, Report.statement(AUCTION, claims), 0, boots)));
@@ -96,28 +89,10 @@ class LongBackingTest {
         }
     }
 
-    /** It has a point for each of their {@link #earlyCertificates}. */
+    /** It has a point for each of their {@link Batches#earlyCertificates}. */
     private static Cut earlyCut(List<Batch> batches) {
         return new Cut(batches.stream()
                 .map(batch -> tip(batch, batch.header().number()))
                 .toList());
-    }
-
-    private void report(int peer, Cut claims) {
-        bench.closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
-    }
-
-    private static List<Batch> lane(LaneId id, int batches) {
-        return Stream.iterate(first(id, Entries.NONE), below -> after(below, Entries.NONE))
-                .limit(batches)
-                .toList();
-    }
-
-    /** Each is stamped as many ms as its batch's number. */
-    private static CertificateBundle earlyCertificates(List<Batch> batches) {
-        List<BatchCertificate> certificates = batches.stream()
-                .flatMap(batch -> certificate(batch, batch.header().number()).certificates(CLUSTER).stream())
-                .toList();
-        return CertificateBundle.of(certificates, List.of());
     }
 }

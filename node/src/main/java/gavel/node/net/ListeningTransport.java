@@ -13,6 +13,9 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.socket.DatagramChannel;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
 import java.util.Set;
@@ -39,6 +42,16 @@ public final class ListeningTransport implements Transport, io.vertx.core.spi.tr
 
     ListeningTransport(Function<ServerBootstrapConfig, ChannelHandler> onListener) {
         this.onListener = onListener;
+    }
+
+    /** A Vert.x on this transport. Its threads keep no process alive, and it copies no file out of the class path. */
+    public Vertx vertx(VertxOptions pools) {
+        return Vertx.builder()
+                .withTransport(this)
+                .with(new VertxOptions(pools)
+                        .setUseDaemonThread(true)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
     }
 
     /** Call it once Vert.x has said that it listens. */

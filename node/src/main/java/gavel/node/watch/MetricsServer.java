@@ -3,7 +3,6 @@ package gavel.node.watch;
 import gavel.node.net.ListeningTransport;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.net.SocketAddress;
 import io.vertx.ext.web.Router;
@@ -13,13 +12,7 @@ import java.util.concurrent.CompletionException;
 /** The metrics' own port, in plain HTTP. They show when bids arrive and how many, so the API's port has none. */
 public final class MetricsServer implements AutoCloseable {
     private final ListeningTransport transport = new ListeningTransport();
-    private final Vertx vertx = Vertx.builder()
-            .withTransport(transport)
-            .with(new VertxOptions()
-                    .setEventLoopPoolSize(1)
-                    .setUseDaemonThread(true)
-                    .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
-            .build();
+    private final Vertx vertx = transport.vertx(new VertxOptions().setEventLoopPoolSize(1));
     private final int port;
 
     public MetricsServer(Metrics metrics, SocketAddress address) throws IOException {

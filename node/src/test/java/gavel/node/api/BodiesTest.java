@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,14 +30,17 @@ import org.junit.jupiter.api.io.TempDir;
 class BodiesTest {
     private static final int BYTES = 10_000;
 
+    private Site site;
+
+    @BeforeEach
+    void create(@TempDir Path folder) {
+        site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+    }
+
     @Test
-    void aBodyThatHasStalledGivesWayToOneThatIsArriving(@TempDir Path folder) throws Exception {
-        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+    void aBodyThatHasStalledGivesWayToOneThatIsArriving() throws Exception {
         Bodies bodies = new Bodies(BYTES, "too large", BYTES);
         AtomicInteger begun = new AtomicInteger();
-        SSLContext tls = SSLContext.getInstance("TLSv1.3");
-        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
-        int port = site.endpoint(site.self()).apiPort();
         try (HttpsServer server = new HttpsServer(site)) {
             server.listen(
                     router -> router.route().handler(http -> {
@@ -46,8 +50,8 @@ class BodiesTest {
                         request.onLoop(begun::incrementAndGet);
                     }),
                     _ -> {});
-            try (Socket stalled = tls.getSocketFactory().createSocket(site.listenHost(), port);
-                    Socket quick = tls.getSocketFactory().createSocket(site.listenHost(), port)) {
+            try (Socket stalled = connect();
+                    Socket quick = connect()) {
                 post(stalled, BYTES - 1);
                 await("it has spent the budget", () -> begun.get() == 1);
                 post(quick, BYTES);
@@ -58,13 +62,9 @@ class BodiesTest {
     }
 
     @Test
-    void strangersGiveWayToAnAccountThatBeganBeforeThem(@TempDir Path folder) throws Exception {
-        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+    void strangersGiveWayToAnAccountThatBeganBeforeThem() throws Exception {
         Bodies bodies = new Bodies(BYTES, "too large", 3 * BYTES / 2);
         AtomicInteger begun = new AtomicInteger();
-        SSLContext tls = SSLContext.getInstance("TLSv1.3");
-        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
-        int port = site.endpoint(site.self()).apiPort();
         try (HttpsServer server = new HttpsServer(site)) {
             server.listen(
                     router -> router.route().handler(http -> {
@@ -76,8 +76,8 @@ class BodiesTest {
                         request.onLoop(begun::incrementAndGet);
                     }),
                     _ -> {});
-            try (Socket account = tls.getSocketFactory().createSocket(site.listenHost(), port);
-                    Socket stranger = tls.getSocketFactory().createSocket(site.listenHost(), port)) {
+            try (Socket account = connect();
+                    Socket stranger = connect()) {
                 post(account, BYTES - 1);
                 await("the account's has begun", () -> begun.get() == 1);
                 post(stranger, BYTES - 1);
@@ -89,13 +89,10 @@ class BodiesTest {
     }
 
     @Test
-    void neitherATimerNorAQueueKeepsTheBodyOfARequestThatIsAnswered(@TempDir Path folder) throws Exception {
-        Site site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
+    void neitherATimerNorAQueueKeepsTheBodyOfARequestThatIsAnswered() throws Exception {
         Bodies bodies = new Bodies(BYTES, "too large", BYTES);
         FairQueue stalled = new FairQueue(_ -> {}, 1, Duration.ZERO, 10);
         AtomicReference<WeakReference<byte[]>> kept = new AtomicReference<>();
-        SSLContext tls = SSLContext.getInstance("TLSv1.3");
-        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
         try (HttpsServer server = new HttpsServer(site)) {
             server.listen(
                     router -> router.route().handler(http -> {
@@ -108,8 +105,7 @@ class BodiesTest {
                         });
                     }),
                     _ -> {});
-            int port = site.endpoint(site.self()).apiPort();
-            try (Socket socket = tls.getSocketFactory().createSocket(site.listenHost(), port)) {
+            try (Socket socket = connect()) {
                 post(socket, BYTES);
                 assertThat(status(socket)).isEqualTo("HTTP/1.1 204");
                 await("the body is let go", () -> {
@@ -118,6 +114,13 @@ class BodiesTest {
                 });
             }
         }
+    }
+
+    private Socket connect() throws Exception {
+        SSLContext tls = SSLContext.getInstance("TLSv1.3");
+        tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
+        return tls.getSocketFactory()
+                .createSocket(site.listenHost(), site.endpoint(site.self()).apiPort());
     }
 
     private static void post(Socket socket, int sentBytes) throws IOException {
