@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.node.Maintenance;
 import gavel.node.NodeConfig;
 import gavel.node.Release;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.file.Json;
 import gavel.protocol.ledger.Ended;
 import gavel.rehearsal.cluster.Addresses;
@@ -45,6 +46,9 @@ class ReleasesTest {
     /** Of the auctions that are left open. It is reached by setting the validators' clocks. */
     static final Instant CLOSE = Instant.parse("2199-01-01T00:00:00Z");
 
+    /** One for each of the ten entries of a settled auction, however often it was sent. */
+    private static final String ROWS = " 2 withdrawn, 1 applied, 1 won, 6 lost\n";
+
     private final String release;
 
     @TempDir
@@ -77,8 +81,8 @@ class ReleasesTest {
     }
 
     @Test
-    void itsExportPassesTheAuditAndCountsItsReceipt() {
-        assertThat(admin.ok("audit @export" + CLUSTER)).contains("10 entries", "1 of 2 sold", "PASSED");
+    void itsExportPassesTheAuditAndCountsItsReceipt() throws IOException {
+        assertThat(admin.ok("audit @export" + CLUSTER)).contains(cutOf("export"), ROWS, "1 of 2 sold", "PASSED");
         assertThat(admin.ok("audit receipt @receipt.json @export" + CLUSTER)).contains("COUNTED", "150.25");
     }
 
@@ -115,7 +119,7 @@ class ReleasesTest {
             assertThat(list.exit()).isEqualTo(uncompared ? 1 : 0);
             admin.ok("audit export " + auction + " --out @" + auction + EXCHANGE);
             assertThat(admin.ok("audit @" + auction + " --chain @audits.json" + CLUSTER))
-                    .contains("10 entries")
+                    .contains(cutOf(auction), ROWS)
                     .endsWith("PASSED\n");
         }
         admin.refused("audit @tuesday" + CLUSTER, 3, "the audit of monday would prove");
@@ -133,5 +137,14 @@ class ReleasesTest {
         assertThat(admin.ok("auction results --wait --csv --auction open" + CLUSTER))
                 .contains("north,sold,anna,160.00,0.00,4,", "south,sold,anna,30.00,0.00,7,");
         assertThat(Folders.walk(folder)).noneMatch(path -> path.toString().contains(".damaged-"));
+    }
+
+    /** A cut also has a spare copy of each entry that a slow answer made the client send to a second validator. */
+    private String cutOf(String export) throws IOException {
+        long bytes = Folders.walk(folder.resolve(export)).stream()
+                .filter(file -> file.toString().endsWith(".entries"))
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+        return " " + bytes / Entries.SIZE + " entries in ";
     }
 }
