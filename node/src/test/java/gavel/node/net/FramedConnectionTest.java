@@ -12,6 +12,8 @@ import gavel.protocol.file.PinnedTrust;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +25,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -46,6 +47,7 @@ class FramedConnectionTest {
     private final List<SSLSocket> sockets = new ArrayList<>();
     private final AtomicInteger arrived = new AtomicInteger();
     private final AtomicInteger abandoned = new AtomicInteger();
+    private final WatchedSocket newcomer = new WatchedSocket();
     private Site site;
     private HttpsServer server;
 
@@ -58,6 +60,7 @@ class FramedConnectionTest {
 
     @AfterEach
     void stop() throws IOException {
+        newcomer.close();
         server.close();
         for (SSLSocket socket : sockets) {
             socket.close();
@@ -121,6 +124,7 @@ class FramedConnectionTest {
         assertThat(ask(standby, Frames.PING).status()).isEqualTo(204);
     }
 
+    /** The flood is served only while the newcomer waits for the server, so the count is the same on a slow machine. */
     @Test
     void aNewcomerGetsInAheadOfWhatStrangersHaveAlreadySent() throws Exception {
         int floods = MOST_CONNECTIONS - 1;
@@ -135,9 +139,8 @@ class FramedConnectionTest {
                 stranger.getOutputStream().write(head(id, "/costly", Frames.NO_BODY));
             }
         }
-        int before = arrived.get();
-        assertThat(ask(connect(), Frames.PING).status()).isEqualTo(204);
-        assertThat(arrived.get() - before).isLessThan(each);
+        assertThat(ask(connect(newcomer), Frames.PING).status()).isEqualTo(204);
+        assertThat(arrived.get()).isPositive().isLessThan(each);
     }
 
     @Test
@@ -189,11 +192,22 @@ class FramedConnectionTest {
             }
             case "/large" -> request.reply(LARGE);
             case "/shared" -> request.reply("", new Incoming.SharedBody(LARGE));
-            case "/costly" -> LockSupport.parkNanos(1_000_000);
+            case "/costly" -> {
+                newcomer.awaitItsWait();
+                work();
+            }
             case "/never" -> {}
             default -> request.fail(404, "no", new byte[0]);
         }
         arrived.incrementAndGet();
+    }
+
+    /** Enough that one read of such requests fills a turn. It does not sleep, since a busy machine wakes it late. */
+    private static void work() {
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < 5_000) {
+            Thread.onSpinWait();
+        }
     }
 
     private final class Echo implements Incoming.BodyReader {
@@ -222,10 +236,15 @@ class FramedConnectionTest {
     }
 
     private SSLSocket connect() throws Exception {
+        return connect(new Socket());
+    }
+
+    private SSLSocket connect(Socket plain) throws Exception {
+        int port = site.endpoint(site.self()).apiPort();
+        plain.connect(new InetSocketAddress(site.listenHost(), port));
         SSLContext tls = SSLContext.getInstance("TLSv1.3");
         tls.init(null, new TrustManager[] {PinnedTrust.of(site.roster())}, null);
-        SSLSocket socket = (SSLSocket) tls.getSocketFactory()
-                .createSocket(site.listenHost(), site.endpoint(site.self()).apiPort());
+        SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(plain, site.listenHost(), port, true);
         sockets.add(socket);
         SSLParameters parameters = socket.getSSLParameters();
         parameters.setApplicationProtocols(new String[] {Frames.PROTOCOL});
