@@ -8,8 +8,8 @@ The main machine went on, its commands delivered what they held, and the account
 **Cause.** A revision was a count. The standby could not know of the two changes, so its withdrawal had revision 1 against their 2.
 A command that had been held up also sealed its change again over any rival, however much later that was.
 
-**Fix.** A change's revision is at least `Change.revisionAt` of the time at which it was given, and still above all that the folder knows. Validators and the tally are unchanged.
-Two bytes cannot hold a time, so the scale is logarithmic in the time left: a step is 0.1 s at the close, 0.7 s an hour before and 15 s a day before.
+**Fix.** A change's revision is at least `Change.revisionAt` of the time at which it was given, and still above all that the folder knows.
+This was first a logarithmic scale in the two bytes that there were, and is now [a date](bug-revision-too-short-for-a-date.md).
 A command that finds a change which was stamped after it was given reports that one, and seals no more.
 
 The time is the validators' (`ClusterClock`), if they answer within 250 ms or have before. The difference is stored with the change, so a clock that is
@@ -26,9 +26,8 @@ A change with no receipt is now sealed anew when it is asked for again. A replac
 
 That tester also pointed out that a liar could make an old change seem later with the receipt of a copy. A lookup now takes the earliest of its answers.
 
-A second tester found two faults in those fixes. A withdrawal that was sealed anew just after the close was reported as refused, though its first try counted, so the answer
-now goes by the earlier tries. And a revision that 2.0.0 had counted on from a dated one was taken for a time, so one that closely follows an entry with an earlier receipt now goes by its own receipt.
-That caution had a stored withdrawal given up for an earlier price, so beside a withdrawal any revision above 16 counts as a time. A stored replacement can still be given up so, and is then listed as not standing.
+A second tester found a fault in those fixes. A withdrawal that was sealed anew just after the close was reported as refused, though its first try counted, so the answer
+now goes by the earlier tries.
 
 **What lost.**
 
@@ -38,17 +37,11 @@ That caution had a stored withdrawal given up for an earlier price, so beside a 
 | Confirm each change with a second entry, some revisions higher | twice the entries, and a second entry that is held has the same fault |
 | Put withdrawals above all replacements | a held withdrawal would take out a later, confirmed replacement |
 | Compare before sealing | a round trip before every change, and nothing in an outage or the last moments |
-| A longer revision | an entry has no spare bytes, and released clients and auditors refuse a new layout |
-
-**What stays.** If one copy has more changes to a bid on their way than steps pass before the other copy's, its last still has the higher revision. The same holds
-for as long as its clock is ahead, if no validator told it the time, and for clients that only count: 2.0.0, and a TypeScript sealer that is not given the close.
-A program that only counts and does not compare can no longer override a change from the command line or the desk. Before, its first such change was void as well, and its second counted.
 
 Asking for what already stands sends nothing, so it overrides no unsent change of another copy. Sealing a price anew would cost the rank that an unchanged row is promised.
 Sealing a withdrawal anew each time has not been tried, and would take room for every repeat of a file.
 
-**Cost.** A bid can always be changed 16,382 times, and 65,534 only from 25 days before the close. A process asks seven validators for the time before its first change, and
+**Cost.** A process asks seven validators for the time before its first change, and
 at most once a minute after that. Bidding again on a lot after a withdrawal takes one more entry and one more round trip, after the new bid's receipt.
 
-**Test.** `HeldChangeTest`, `WrongClockTest` and `ReaderTest.liarsCannotMakeARightClockSeemWrong`. `HeldChangeTest.evenWithinOneStepOfTheClock`, `HeldChangeTest.askingForWhatStandsOverridesTheStandbysUnsentChange` and
-"a change outranks one that another sender has just made" in `web/test/vectors.test.ts` are expected to fail.
+**Test.** `HeldChangeTest`, `WrongClockTest` and `ReaderTest.liarsCannotMakeARightClockSeemWrong`.

@@ -57,49 +57,71 @@ test("a successor's fingerprint is Java's, and covers its predecessor", () => {
   assert.throws(() => read(), Invalid);
 });
 
+const EPOCH_MS = Date.UTC(2025, 0);
+
+function sealerAt(nowMs?: () => number) {
+  return new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed), nowMs);
+}
+
+function revision({ bytes }: gavel.Entry): number {
+  const header = BigInt(`0x${bytesToHex(bytes.subarray(0, 4))}${bytesToHex(bytes.subarray(38, 40))}`);
+  return Number(BigInt.asUintN(40, header >> 6n));
+}
+
 test("a bid, a replacement and a withdrawal have Java's bytes", () => {
+  const [, , counted, ...dated] = vectors.entries;
+  const own = sealerAt(() => EPOCH_MS + dated[0].change.revision);
   let latest: gavel.Entry | undefined;
-  for (const { lot, amount, deposit, random, slot, entry } of vectors.entries) {
+  for (const { lot, amount, deposit, random, slot, entry } of [first, ...dated]) {
     const draws = [...hexToBytes(random)];
-    latest =
+    const made =
       latest && !amount
-        ? sealer.withdrawal(latest)
-        : sealer.bid({ lot, amountCents: cents(amount), depositCents: cents(deposit), replaces: latest }, (size) =>
+        ? own.withdrawal(latest)
+        : own.bid({ lot, amountCents: cents(amount), depositCents: cents(deposit), replaces: latest }, (size) =>
             Uint8Array.from(draws.splice(0, size)),
           );
-    assert.deepEqual([latest.slot, bytesToHex(latest.bytes)], [slot, entry]);
+    assert.deepEqual([made.slot, bytesToHex(made.bytes)], [slot, entry]);
+    latest = latest ? made : { ...made, slot: counted.slot, bytes: hexToBytes(counted.entry) };
   }
 });
 
 test("each change names the original with a higher revision, whichever of its entries it is given", () => {
-  const draft = { lot: 3, amountCents: 1n, depositCents: 2n };
-  const original = sealer.bid(draft);
-  const first = sealer.bid({ ...draft, replaces: original });
-  const second = sealer.bid({ ...draft, replaces: original });
-  const late = Uint8Array.from(second.bytes).fill(0xfe, 2, 4);
-  const changes = [first, second, sealer.withdrawal(first), sealer.withdrawal({ ...second, bytes: late })];
+  let nowMs = EPOCH_MS + 5e10;
+  const own = sealerAt(() => nowMs--);
+  const draft = { lot: 3, amountCents: 1n, depositCents: gavel.MAX_CENTS };
+  const original = own.bid(draft);
+  const first = own.bid({ ...draft, replaces: original });
+  const second = own.bid({ ...draft, replaces: original });
+  const late = sealerAt(() => EPOCH_MS + 6e10 + 1023).bid({ ...draft, replaces: original });
+  const changes = [first, second, own.withdrawal(first), own.withdrawal(late)];
   assert.deepEqual(
-    changes.map(({ bytes }) => [bytesToHex(bytes.subarray(2, 6)), bytesToHex(bytes.subarray(46, 78))]),
-    ["00010003", "00020003", "00030003", "feff0003"].map((field) => [field, original.slot]),
+    changes.map((change) => [revision(change), change.bytes[5], bytesToHex(change.bytes.subarray(46, 78))]),
+    [5e10, 5e10 + 1, 5e10 + 2, 6e10 + 1024].map((expected) => [expected, 3, original.slot]),
   );
 });
 
-test("a sealer that knows the close makes revisions that follow the clock", (t) => {
-  t.mock.timers.enable({ apis: ["Date"], now: 0 });
-  const dated = new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed), 3_600_000_000_000n);
-  const revision = () => Number.parseInt(bytesToHex(dated.withdrawal(entry).bytes.subarray(2, 4)), 16);
-  assert.deepEqual([revision(), revision()], [37_477, 37_478]);
-  t.mock.timers.tick(3_600_000);
-  assert.equal(revision(), 49_152);
+test("a change outranks one that another sender has just made", (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: Date.UTC(2027, 0) });
+  const earlier = revision(sealerAt().withdrawal(entry));
+  t.mock.timers.tick(1);
+  assert.ok(revision(sealerAt().withdrawal(entry)) > earlier);
 });
 
-const READS_NOTHING = { todo: "a sealer does not know what another sender has sealed within the same step" };
-test("a change outranks one that another sender has just made", READS_NOTHING, (t) => {
-  t.mock.timers.enable({ apis: ["Date"], now: 0 });
-  const [earlier = "", later = ""] = [1, 2]
-    .map(() => new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed), 3_600_000_000_000n))
-    .map((sender) => bytesToHex(sender.withdrawal(entry).bytes.subarray(2, 4)));
-  assert.ok(later > earlier);
+test("the validators' time corrects a wrong clock, and one liar cannot spoil a right one", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"], now: 1e12 });
+  const aheadMs = async (offsetMs: (index: number) => number) => {
+    const client = new gavel.Client(cluster, (member) => async () => {
+      const index = cluster.members.indexOf(member);
+      const clockNs = BigInt(Date.now() + offsetMs(index)) * 1_000_000n;
+      const status = { cluster: cluster.id, validator: index + 1, shard: 0, clockNs, ready: true };
+      return { status: 200, body: gavel.Status.encode({ ...status, voting: [], leader: 1, logHeight: 0n }) };
+    });
+    return (await client.clock())() - Date.now();
+  };
+  assert.equal(await aheadMs(() => 9_000), 9_000);
+  for (const liar of cluster.members.keys()) {
+    assert.equal(await aheadMs((index) => (index === liar ? 9_000 : 0)), 0);
+  }
 });
 
 test("a draft out of range is not sealed", () => {

@@ -50,6 +50,25 @@ export class Client {
     return found;
   }
 
+  /**
+   * The validators' time in ms, for a `Sealer`. It takes the least difference from this machine's clock that all of 2q - n
+   * answers bear out, so liars cannot make a right clock seem wrong.
+   */
+  async clock(): Promise<() => number> {
+    const leastWrong = (fromMs: number, toMs: number) => Math.min(Math.max(0, fromMs), toMs);
+    const ends: number[] = [];
+    const aheadMs = await this.first(async (validator) => {
+      const askedMs = Date.now();
+      const theirsMs = Number((await validator.status(0)).clockNs / 1_000_000n);
+      const enough = ends.push(leastWrong(theirsMs - Date.now(), theirsMs - askedMs)) >= this.cluster.overlap;
+      return enough ? leastWrong(Math.min(...ends), Math.max(...ends)) : undefined;
+    });
+    if (aheadMs === undefined) {
+      throw new Error(`fewer than ${this.cluster.overlap} validators told the time`);
+    }
+    return () => Date.now() + aheadMs;
+  }
+
   async listing(auction: Hex): Promise<Listing> {
     return (await this.first((validator) => validator.listing(auction))) as Listing;
   }

@@ -7,14 +7,24 @@ import { hash, ZERO_DIGEST } from "./hash.ts";
 import { Digest } from "./records.ts";
 
 const VERSION = 1;
-const REVISED = 2;
+const COUNTED = 2;
 const MAX_SHORT = 0xffff;
 const REVISION_AT = 2;
 const LOT_AT = 4;
+const DEPOSIT_AT = 38;
 const ORIGINAL_AT = 46;
 const U_AT = 78;
 const BID = 1;
 const WITHDRAWAL = 2;
+const DATED = 0x80;
+const DATED_WITHDRAWAL = 0xc0;
+const HIGH_MASK = 2 ** 30 - 1;
+/** A dated revision's lowest ten bits are the top of the deposit's first two bytes. */
+const LOW_RANGE = 2 ** 10;
+const LOW_SHIFT = 6;
+const EPOCH_MS = Date.UTC(2025, 0);
+const MAX_REVISION = 2 ** 40 - 1;
+const LAST_DATE = MAX_REVISION - 2 ** 20;
 const ELEMENT_BYTES = 32;
 const BODY_BYTES = 24;
 const PROOF_BYTES = 128;
@@ -60,14 +70,23 @@ function secondGenerator() {
   return point;
 }
 
-function short(bytes: Uint8Array, at: number): number {
-  return new DataView(bytes.buffer, bytes.byteOffset).getUint16(at);
+function view(bytes: Uint8Array): DataView {
+  return new DataView(bytes.buffer, bytes.byteOffset);
 }
 
-/** The least revision for a change that is made now, as the wire format gives it. */
-function revisionBefore(closeNs: bigint): number {
-  const leftS = Math.max(0, Number(closeNs) / 1e9 - Date.now() / 1e3);
-  return 49_152 - Math.floor(6_000 * Math.log1p(leftS / 600));
+function revisionOf(entry: Uint8Array): number {
+  const fields = view(entry);
+  if (fields.getUint8(0) < DATED) {
+    return fields.getUint8(0) === COUNTED ? fields.getUint16(REVISION_AT) : 0;
+  }
+  return (fields.getUint32(0) & HIGH_MASK) * LOW_RANGE + (fields.getUint16(DEPOSIT_AT) >> LOW_SHIFT);
+}
+
+/** Turns a header of version 1 into a dated one. */
+function date(header: Uint8Array, kind: number, revision: number): void {
+  const fields = view(header);
+  fields.setUint32(0, ((kind === BID ? DATED : DATED_WITHDRAWAL) << 24) | Math.floor(revision / LOW_RANGE));
+  fields.setUint16(DEPOSIT_AT, fields.getUint16(DEPOSIT_AT) | ((revision % LOW_RANGE) << LOW_SHIFT));
 }
 
 /** Makes one account's entries in one auction. It does not check them against the listing or the account's funds. */
@@ -81,13 +100,13 @@ export class Sealer {
   readonly #revisions = new Map<Hex, number>();
   private readonly shard: number;
 
-  /** @param closeNs the auction's. With it, a change also outranks earlier ones that other senders have made */
+  /** @param nowMs orders its changes among other senders'. `Client.clock` gives the validators' time */
   constructor(
     private readonly cluster: Cluster,
     private readonly auction: Hex,
     account: string,
     seed: Uint8Array,
-    private readonly closeNs?: bigint,
+    private readonly nowMs: () => number = () => Date.now(),
   ) {
     this.#seed = seed;
     this.#publicKey = ed25519.getPublicKey(seed);
@@ -119,7 +138,7 @@ export class Sealer {
 
   /** Withdraws a bid, given the latest entry sealed for it. */
   withdrawal(latest: Entry): Entry {
-    const header = this.header(WITHDRAWAL, short(this.own(latest), LOT_AT), 0n, latest);
+    const header = this.header(WITHDRAWAL, view(this.own(latest)).getUint16(LOT_AT), 0n, latest);
     const front = concatBytes(header, new Uint8Array(ELEMENT_BYTES + BODY_BYTES));
     return this.sign(front, new Uint8Array(PROOF_BYTES));
   }
@@ -127,22 +146,26 @@ export class Sealer {
   private header(kind: number, lot: number, depositCents: bigint, latest?: Entry): Uint8Array {
     check(Number.isInteger(lot) && lot >= 0 && lot <= MAX_SHORT, `no listing has a lot at position ${lot}`);
     const { original, revision } = latest ? this.changeAfter(latest) : { original: ZERO_DIGEST, revision: 0 };
-    return concatBytes(
-      Uint8Array.of(latest ? REVISED : VERSION, kind),
-      int.encode((revision << 16) | lot),
+    const header = concatBytes(
+      Uint8Array.of(VERSION, kind),
+      int.encode(lot),
       this.#publicKey,
       money.encode(depositCents),
       Digest.encode(original),
     );
+    if (latest) {
+      date(header, kind, revision);
+    }
+    return header;
   }
 
   private changeAfter(latest: Entry): { original: Hex; revision: number } {
     const bytes = this.own(latest);
     const named = bytesToHex(bytes.subarray(ORIGINAL_AT, U_AT));
     const original = named === ZERO_DIGEST ? latest.slot : named;
-    const next = 1 + Math.max(short(bytes, REVISION_AT), this.#revisions.get(original) ?? 0);
-    const revision = this.closeNs === undefined ? next : Math.max(next, revisionBefore(this.closeNs));
-    check(revision <= MAX_SHORT, "this bid has been changed too often");
+    const next = 1 + Math.max(revisionOf(bytes), this.#revisions.get(original) ?? 0);
+    const revision = Math.max(next, MAX_SHORT + 1, Math.min(Math.floor(this.nowMs()) - EPOCH_MS, LAST_DATE));
+    check(revision <= MAX_REVISION, "this bid can no longer be changed");
     this.#revisions.set(original, revision);
     return { original, revision };
   }

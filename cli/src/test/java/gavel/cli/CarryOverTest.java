@@ -114,14 +114,13 @@ class CarryOverTest extends Market {
 
     @Test
     void anUnsentChangeIsNotCarriedOverAnotherCopysLaterOne() throws IOException {
-        close = DISTANT;
         open("unsent");
         ok("bid place north 100");
         Path standby = copy();
-        weather.withoutReceipts(() -> run("bid replace north 180"));
+        weather.withoutReceipts(() -> replaceAhead("north", 180));
         weather.withoutReceipts(() -> run("bid replace north 190"));
         ok("bid replace north 50 --account %s", standby);
-        ok("exchange postpone %s --name unsent --close +1001h --reason Fog", file("lots", LOTS));
+        ok("exchange postpone %s --name unsent --close +2h --reason Fog", file("lots", LOTS));
         assertThat(run("bid again").err()).contains("another copy has the last word");
         assertThat(json("bid list")).isEmpty();
     }

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
-import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
-import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -20,11 +18,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -58,14 +54,10 @@ class HeldChangeTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "within one step of the clock, the copy that has sealed more changes has the higher revision",
-            withExceptions = AssertionError.class)
-    void evenWithinOneStepOfTheClock() throws IOException {
-        close = DISTANT;
+    void evenIfItFollowsThemAtOnce() throws IOException {
         Path standby = standby("quick");
         Entries held = heldReplacements();
-        ok("bid withdraw north --account %s", standby);
+        given(standby, RECENTLY.minusMillis(10), bids -> bids.withdraw("north"));
         deliver(held);
         assertThat(latest(standby)).containsExactly("");
     }
@@ -90,6 +82,16 @@ class HeldChangeTest extends Market {
     }
 
     @Test
+    void oneThatMayHaveNoneIsSealedAnewIfNoValidatorSays() throws IOException {
+        Path standby = standby("unsaid");
+        weather.withoutReceipts(() -> given(LONG_AGO, bids -> replace(bids, 90)));
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        weather.withFailingLookups(() -> ok("bid replace north 90"));
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("90.00");
+    }
+
+    @Test
     void aWithdrawalThatCountsIsNotCalledRefusedBecauseItsRepeatCameTooLate() throws IOException {
         standby("twice");
         given(LONG_AGO, bids -> bids.withdraw("north"));
@@ -110,18 +112,9 @@ class HeldChangeTest extends Market {
     }
 
     @Test
-    void aRevisionThatWasCountedOnFromADatedOneIsNotTakenForATime() throws IOException {
+    void aCountedRevisionIsNotTakenForATime() throws IOException {
         Path standby = standby("counted");
-        given(LONG_AGO, bids -> replace(bids, 120));
-        Change next = withCluster(client -> {
-            Entries all = Futures.await(client.reader()
-                    .unknownEntries(
-                            auction().id(),
-                            name,
-                            AccountFolder.open(standby).keys().getFirst(),
-                            List.of()));
-            return all.change(0).or(() -> all.change(1)).orElseThrow().next();
-        });
+        Change next = new Change(withBids(Bids::stored).getFirst().slot(), Change.MAX_COUNTED - 1);
         weather.withoutQuorum(() -> run("bid replace north 190 --account %s", standby));
         deliver(storeUnsent(
                 Wish.of("north", new Money(5_000), Optional.of(new Money(50_000)), ""), 0, Optional.of(next)));
@@ -153,9 +146,6 @@ class HeldChangeTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a revision just above this folder's own may be a count, so its late receipt is taken for its date",
-            withExceptions = AssertionError.class)
     void evenIfTheLaterOneIsAReplacement() throws IOException {
         assertThat(afterALateChangeAndAStoredOne("lower", "bid replace north 50"))
                 .containsExactly("50.00");
@@ -227,15 +217,6 @@ class HeldChangeTest extends Market {
             held.add(lastSealed().entry());
         }
         return Entries.concat(held);
-    }
-
-    private <T> T given(Duration ago, Function<Bids, T> work) {
-        return given(folder.resolve(name), ago, work);
-    }
-
-    private <T> T given(Path copy, Duration ago, Function<Bids, T> work) {
-        InstantSource then = InstantSource.fixed(Instant.now().minus(ago));
-        return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(copy), then).bids(auction())));
     }
 
     private static OwnBid replace(Bids bids, int euros) {

@@ -35,15 +35,16 @@ class LastInstructionTest extends Market {
         enrol("last");
         String lots = "lot;reserve;deposit\nlost;1;500\nlate;1;500\ngone;1;500\nold;1;500\nback;1;500\n";
         ok("exchange list %s --name last --close +20s", file("lots", lots));
+        long dated = Change.revisionAt(Times.nowNs());
         unsentReplacement("lost", 0, 1);
         ok("bid replace lost 90");
-        Entries late = unsentReplacement("late", 1, 1);
+        Entries late = unsentReplacement("late", 1, dated);
         ok("bid replace late 90");
-        Entries gone = unsentReplacement("gone", 2, 1);
+        Entries gone = unsentReplacement("gone", 2, dated);
         ok("bid withdraw gone");
         Entries withoutRevision = unsentReplacement("old", 3, 0);
         ok("bid replace old 90");
-        Entries back = unsentReplacement("back", 4, 1);
+        Entries back = unsentReplacement("back", 4, dated);
         ok("bid replace back 190");
         assertThat(withBids(Bids::stored)).noneMatch(bid -> bid.state() == OwnBid.State.UNCONFIRMED);
 
@@ -159,7 +160,7 @@ class LastInstructionTest extends Market {
     }
 
     /** Bids 190, and leaves a replacement at 150 as a crash just after sealing would. */
-    private Entries unsentReplacement(String lot, int position, int revision) throws IOException {
+    private Entries unsentReplacement(String lot, int position, long revision) throws IOException {
         Digest original =
                 Digest.fromHex(json("bid place %s 190", lot).path("slot").asText());
         Wish wish = Wish.of(lot, new Money(15_000), Optional.of(DEPOSIT), "");

@@ -12,8 +12,10 @@ import gavel.client.trader.BidStore;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Note;
+import gavel.client.trader.OwnBid;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
+import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
@@ -31,6 +33,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -50,9 +54,6 @@ import picocli.CommandLine;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class Market {
     static final String LOTS = "lot;reserve;deposit;lowest;highest\nnorth;100;500;10;400\nsouth;100;;;\n";
-    /** So far off that revisions only count, as they do for changes within one step of the clock. */
-    static final String DISTANT = "+1000h";
-
     static final Consent FURTHER = new Consent(false, true);
 
     /** Five seconds of pauses, the "few" that are promised. Counting them, not the time, spares a stalled machine. */
@@ -211,6 +212,22 @@ abstract class Market {
     <T> T withBids(Path account, Function<Bids, T> work) {
         return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(account))
                 .bids(Futures.await(client.reader().auction(name)))));
+    }
+
+    /** The same for instructions that were given a while ago. */
+    <T> T given(Duration ago, Function<Bids, T> work) {
+        return given(folder.resolve(name), ago, work);
+    }
+
+    <T> T given(Path copy, Duration ago, Function<Bids, T> work) {
+        InstantSource then = InstantSource.fixed(Instant.now().minus(ago));
+        return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(copy), then).bids(auction())));
+    }
+
+    /** Replaces a bid as a fast clock would, so that the folder's next changes to it can only count on from there. */
+    OwnBid replaceAhead(String lot, int euros) {
+        return given(
+                Duration.ofMinutes(-30), bids -> bids.replace(lot, new Money(100L * euros), Optional.empty(), false));
     }
 
     static <T> T withCluster(Function<Client, T> work) {

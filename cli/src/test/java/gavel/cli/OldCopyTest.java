@@ -26,9 +26,8 @@ import org.junit.jupiter.api.Test;
 class OldCopyTest extends Market {
     private static final int AGAIN = Exit.UNAVAILABLE.code();
 
-    OldCopyTest() {
-        close = DISTANT;
-    }
+    /** Whether the newest folder's changes have the higher revisions, though they were given first. */
+    boolean newestIsAhead;
 
     @AfterEach
     void cancel() {
@@ -59,10 +58,12 @@ class OldCopyTest extends Market {
 
     @Test
     void aRevisionThatTheOtherCopyHasUsedIsRaisedWithoutWaitingForAnAnswer() throws IOException {
-        close = DISTANT;
-        ok("bid replace north 190 --account %s", behind("tied"));
+        behind("tied");
+        weather.withoutReceipts(() -> replaceAhead("north", 101));
+        long known = lastSealed().entry().revision(0);
+        ok("bid replace north 190 --account %s", copy());
         weather.withoutReceipts(() -> run("bid replace north 90"));
-        assertThat(lastSealed().entry().revision(0)).isEqualTo(2);
+        assertThat(lastSealed().entry().revision(0)).isEqualTo(known + 2);
     }
 
     @Test
@@ -126,8 +127,7 @@ class OldCopyTest extends Market {
         weather.withoutReceipts(() -> run("bid replace north 190"));
         ok("bid withdraw north --account %s", standby);
         resendAll(folder.resolve(name));
-        // A replacement may be level with the withdrawal, which was stamped first and so stands.
-        assertThat(latest(standby)).singleElement().matches(highest -> highest.contains(""));
+        assertThat(latest(standby)).containsExactly(Set.of(""));
         assertThat(json("bid list").findValuesAsText("state")).endsWith("withdrawn");
     }
 
@@ -299,6 +299,9 @@ class OldCopyTest extends Market {
         open(account);
         ok("bid place north 100");
         Path old = copy();
+        if (newestIsAhead && commands.length > 0 && commands[0].contains("north")) {
+            weather.withoutReceipts(() -> replaceAhead("north", 101));
+        }
         Stream.of(commands).forEach(this::ok);
         return old;
     }

@@ -62,7 +62,7 @@ final class OpenBook {
                 .collect(Collectors.groupingBy(i -> all.replaces(i).orElse(all.slot(auction.id(), 0, i))));
         List<List<Entry>> latest = new ArrayList<>();
         for (List<Integer> entries : byBid.values()) {
-            int highest = entries.stream().mapToInt(all::revision).max().orElseThrow();
+            long highest = entries.stream().mapToLong(all::revision).max().orElseThrow();
             latest.add(entries.stream()
                     .filter(i -> all.revision(i) == highest)
                     .map(i -> {

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
@@ -12,6 +13,7 @@ import gavel.client.trader.Repricing;
 import gavel.client.trader.UnknownBid;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.wire.Digest;
 import java.io.IOException;
@@ -23,10 +25,6 @@ import org.junit.jupiter.api.Test;
 
 /** A copy of a folder comes back into use after the trader has withdrawn a bid from another. */
 class ReturningCopyTest extends Market {
-    ReturningCopyTest() {
-        close = DISTANT;
-    }
-
     @AfterEach
     void cancel() {
         ok("exchange cancel %s --reason Done", name);
@@ -118,7 +116,10 @@ class ReturningCopyTest extends Market {
         open("again");
         ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,500\n"));
         Path standby = copy();
-        for (String change : List.of("replace north 90", "withdraw north", "replace south 90", "replace south 50")) {
+        for (String lot : List.of("north", "south")) {
+            weather.withoutReceipts(() -> replaceAhead(lot, 90));
+        }
+        for (String change : List.of("withdraw north", "replace south 50")) {
             weather.withoutReceipts(() -> run("bid " + change));
         }
         ok("bid replace --file %s --account %s", file("up", "lot,amount\nnorth,190\nsouth,190\n"), standby);
@@ -166,6 +167,8 @@ class ReturningCopyTest extends Market {
         open("apart");
         ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,9000\n"));
         Path old = copy();
+        replaceAhead("north", 101);
+        replaceAhead("south", 101);
         ok("bid replace north 60 --deposit 70");
         ok("bid replace south 100 --deposit 300");
         ok("bid replace south 100 --deposit 200");
@@ -182,9 +185,32 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void norDoesOneThatNeedsNoSealingAndLacksFunds() throws IOException {
+        open("short");
+        ok("bid send %s", file("two", "lot,amount,deposit\nnorth,100,\nsouth,100,9000\n"));
+        Path old = copy();
+        ok("bid replace south 100 --deposit 200");
+        ok("bid place south 110 --deposit 9000 --further");
+        // This waits until the validators have counted it.
+        ok("account show");
+        Path lower = file("lower", "lot,amount\nsouth,90\nnorth,90\n");
+        weather.withoutQuorum(() -> run("bid replace --file %s --account %s", lower, old));
+        List<OwnBid> replacements = withBids(old, bids -> {
+            bids.resend(Progress.NONE);
+            return bids.stored().subList(2, 4);
+        });
+        assertThat(replacements)
+                .extracting(OwnBid::state, OwnBid::objection)
+                .containsExactly(
+                        tuple(OwnBid.State.UNCONFIRMED, Optional.of(Reason.INSUFFICIENT_FUNDS)),
+                        tuple(OwnBid.State.ACKNOWLEDGED, Optional.empty()));
+    }
+
+    @Test
     void aDepositThatValidatorsHoldForAVoidChangeIsNotAskedForAgain() throws IOException {
         open("void");
         ok("bid place south 100 --deposit 6000");
+        replaceAhead("south", 101);
         Path old = copy();
         ok("bid replace south 60 --deposit 70");
         weather.withoutComparisons(() -> run("bid replace south 90 --account %s", old));
@@ -224,7 +250,7 @@ class ReturningCopyTest extends Market {
         open(account);
         ok("bid place north 100");
         Path standby = copy();
-        weather.withoutReceipts(() -> run("bid replace north 180"));
+        weather.withoutReceipts(() -> replaceAhead("north", 180));
         weather.withoutReceipts(() -> run("bid replace north 190"));
         ok("bid withdraw north --account %s", standby);
         return standby;

@@ -115,6 +115,11 @@ final class Weather implements SocketWatcher {
         }
     }
 
+    /** They answer no question for a receipt. */
+    <T> T withFailingLookups(Supplier<T> work) {
+        return failing(request -> request.address().contains(RECEIPTS), work);
+    }
+
     /** They refuse one entry at a time as too late. */
     <T> T asIfClosed(Supplier<T> work) {
         seemsClosed = true;

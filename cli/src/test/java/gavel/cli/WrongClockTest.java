@@ -26,8 +26,8 @@ class WrongClockTest extends Market {
         ok("bid place north 100");
         Path standby = copy();
         weather.advanceClocks(Duration.ofMinutes(2));
-        int byOwnClockSoon = Change.revisionAt(
-                auction().closeNs() - Times.nowNs() - Duration.ofMinutes(1).toNanos());
+        long byOwnClockSoon =
+                Change.revisionAt(Times.nowNs() + Duration.ofMinutes(1).toNanos());
         withCluster(client -> {
             Futures.await(client.clock().aheadNs());
             Bids bids = new Trader(client, AccountFolder.open(folder.resolve(name))).bids(auction());

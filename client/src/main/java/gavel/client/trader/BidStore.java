@@ -69,7 +69,7 @@ public final class BidStore {
             return entry.replaces(0);
         }
 
-        int revision() {
+        long revision() {
             return entry.revision(0);
         }
 

@@ -45,12 +45,12 @@ record Changes(
     Made replace(List<Repricing> repricings, boolean force, Progress progress) {
         List<BidName> names = repricings.stream().map(Repricing::bid).toList();
         List<Target> found = find(names, Family::isWithdrawn);
-        List<Target> asked = hasNoRankToLose(found, repricings) ? renewing(found) : found;
-        return change(names, asked, bids -> replacing(bids, repricings, force), progress);
+        askForReceipts(found, repricings);
+        return change(names, renewing(found), bids -> replacing(bids, repricings, force), progress);
     }
 
-    /** Asks for the receipts of the stale replacements that these repeat, and says whether that was answered at once. */
-    private boolean hasNoRankToLose(List<Target> bids, List<Repricing> repricings) {
+    /** Of the stale replacements that these repeat. One that did arrive then keeps its rank, if that is heard at once. */
+    private void askForReceipts(List<Target> bids, List<Repricing> repricings) {
         List<Sealed> stale = store.locked(() -> IntStream.range(0, bids.size())
                 .filter(i -> store.isOwnBid(bids.get(i).bid())
                         && bids.get(i)
@@ -61,7 +61,9 @@ record Changes(
                         && revisions.isStale(bids.get(i).bid(), bids.get(i).given()))
                 .mapToObj(i -> bids.get(i).bid())
                 .toList());
-        return !stale.isEmpty() && lookups.receiptsSoon(stale);
+        if (!stale.isEmpty()) {
+            lookups.receiptsSoon(stale);
+        }
     }
 
     private static List<Target> renewing(List<Target> bids) {
@@ -304,7 +306,7 @@ record Changes(
                         .anyMatch(given -> store.families().of(change).rivals(change).stream()
                                 .anyMatch(rival -> store.isDoubtful(rival)
                                         && !Family.isLastPossible(rival)
-                                        && rival.revision() > revisions.revisionAt(given)));
+                                        && rival.revision() > given.revision()));
     }
 
     /** The words of {@link Mistakes} would say that nothing was sent. */

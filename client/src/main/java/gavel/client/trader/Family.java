@@ -100,10 +100,10 @@ final class Family {
     private int precedence(Sealed a, Sealed b) {
         if (a.revision() != b.revision()
                 && (a.revision() == 0 || b.revision() == 0 || a.original().equals(b.original()))) {
-            return Integer.compare(a.revision(), b.revision());
+            return Long.compare(a.revision(), b.revision());
         }
         return Comparator.<Sealed>comparingInt(entry -> store.ancestry(entry).size())
-                .thenComparingInt(Sealed::revision)
+                .thenComparingLong(Sealed::revision)
                 .thenComparing(
                         entry -> store.receipt(entry)
                                 .filter(_ -> entry.revision() > 0)
@@ -359,8 +359,7 @@ final class Family {
 
     /** Only another withdrawal may be sealed level with one that nothing can override. */
     static Change after(Sealed change) {
-        Change same = new Change(change.original().orElseThrow(), change.revision());
-        return isLastPossible(change) ? same : same.next();
+        return new Change(change.original().orElseThrow(), change.revision() + (isLastPossible(change) ? 0 : 1));
     }
 
     /**

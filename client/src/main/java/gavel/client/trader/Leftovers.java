@@ -94,7 +94,7 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
     /** A withdrawal never costs money, and a revision that is no higher than its time yields to any later one. */
     private boolean needsComparison(Sealed change) {
         return !change.isWithdrawal()
-                && change.revision() > revisions.revisionAt(store.given(change).orElseThrow());
+                && change.revision() > store.given(change).orElseThrow().revision();
     }
 
     /** Returns those that must not be sent, as when the cluster cannot say when the other copy's were made. */

@@ -46,15 +46,14 @@ record Lookups(Trader trader, Digest auction, int shard, BidStore store, Bidding
         }
     }
 
-    /** The same for what must not wait long. It says whether all were answered. */
-    boolean receiptsSoon(List<Sealed> entries) {
+    /** The same for what must not wait long. */
+    void receiptsSoon(List<Sealed> entries) {
         List<Fate> fates = Futures.join(bidding.lookUp(Courier.bytes(entries))
                 .completeOnTimeout(List.of(), BRIEF.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> List.of()));
         if (!fates.isEmpty()) {
             store.note(entries, fates);
         }
-        return !fates.isEmpty();
     }
 
     void receipts(List<Sealed> entries, Progress progress) {

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Change;
 import java.util.Optional;
 
 /**
@@ -15,6 +16,11 @@ record Moment(long localNs, Optional<Long> aheadNs) {
     /** By the validators' clocks, as far as is known. That orders it among other copies' changes. */
     long clusterNs() {
         return localNs + aheadNs.orElse(0L);
+    }
+
+    /** The least for a change that is given then. */
+    long revision() {
+        return Change.revisionAt(clusterNs());
     }
 
     /** Takes the present difference between the clocks, if none was known then. */

@@ -12,10 +12,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Works out what must be sealed for a change to override all else that the store knows of its bid. Hold the store's lock. */
-record Revisions(BidStore store, long closeNs) {
-    /** How many changes in a row a client that counts is taken to lose at most. */
-    private static final int MOST_UNSEEN = 16;
-
+record Revisions(BidStore store) {
     /**
      * @param given when the trader asked for the change
      * @param renews whether the same change, if it is stored from an earlier time and has no receipt, is sealed anew. Another
@@ -115,7 +112,7 @@ record Revisions(BidStore store, long closeNs) {
 
     /** Whether it is a change with no receipt, and a revision too low for that moment. */
     boolean isStale(Sealed entry, Moment given) {
-        return entry.original().isPresent() && store.isDoubtful(entry) && entry.revision() < revisionAt(given);
+        return entry.original().isPresent() && store.isDoubtful(entry) && entry.revision() < given.revision();
     }
 
     /** Whether the folder has made another change than this one since its preview. */
@@ -166,13 +163,14 @@ record Revisions(BidStore store, long closeNs) {
                 .<Step>map(family -> Family.isLastPossible(family.last())
                         ? new Sealing.Repeat(family.last())
                         : new Sealing.Withdrawal(
-                                family.latestBid(), family.nextChange().atLeast(Change.MAX_REVISION)))
+                                family.latestBid(),
+                                new Change(family.nextChange().original(), Change.MAX_REVISION)))
                 .toList();
     }
 
     /** It outranks what the folder knows of and, by the time in its revision, what another copy may have left on its way. */
     Change next(Family family, Moment given) {
-        return family.nextChange().atLeast(revisionAt(given));
+        return family.nextChange().at(given.clusterNs());
     }
 
     /** The last of these changes of another copy's that got its receipt after that moment, and may have been given after it. */
@@ -200,36 +198,9 @@ record Revisions(BidStore store, long closeNs) {
                                 !isDatedBefore(other, given) && !(other.isWithdrawal() && change.isWithdrawal()));
     }
 
-    /** Other clients only count, so a revision tells the time only after a leap from those that they could have known by then. */
-    private boolean isDatedBefore(Sealed other, Moment given) {
-        if (other.revision() >= revisionAt(given)) {
-            return false;
-        }
-        if (store.families()
-                .of(other)
-                .lastUnchecked()
-                .filter(Sealed::isWithdrawal)
-                .isPresent()) {
-            // A withdrawal never costs money, so it gets the benefit of the doubt.
-            return other.revision() > MOST_UNSEEN;
-        }
-        int lowest = other.revision();
-        for (Sealed entry : store.families().of(other).members().reversed()) {
-            if (entry.revision() < lowest && entry.revision() >= lowest - MOST_UNSEEN) {
-                if (!store.isFound(entry)
-                        || store.receipt(entry)
-                                .filter(receipt -> receipt.rank().stampNs() <= given.clusterNs())
-                                .isPresent()) {
-                    return false;
-                }
-                lowest = entry.revision();
-            }
-        }
-        return lowest > MOST_UNSEEN;
-    }
-
-    int revisionAt(Moment given) {
-        return Change.revisionAt(closeNs - given.clusterNs());
+    /** A count says nothing of the time. */
+    private static boolean isDatedBefore(Sealed other, Moment given) {
+        return Change.isDate(other.revision()) && other.revision() < given.revision();
     }
 
     /**

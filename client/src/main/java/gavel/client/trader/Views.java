@@ -41,7 +41,7 @@ record Views(BidStore store, AuctionStage stage) {
     }
 
     Revisions revisions() {
-        return new Revisions(store, stage.lastHeard().closeNs());
+        return new Revisions(store);
     }
 
     /** A replacement that was never sealed, because {@code later} was stored first. */

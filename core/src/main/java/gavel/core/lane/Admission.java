@@ -38,7 +38,7 @@ final class Admission {
     private final Ticker ticker;
     private final Suspects suspects;
     private final EntryQueue queue;
-    private final UnrevisedChanges unrevised;
+    private final UndatedChanges undated;
 
     Admission(
             Self self,
@@ -62,7 +62,7 @@ final class Admission {
         this.ticker = ticker;
         this.suspects = new Suspects(self.host());
         this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
-        this.unrevised = new UnrevisedChanges(barrier, sound -> {
+        this.undated = new UndatedChanges(barrier, sound -> {
             queue.putBack(sound);
             advance();
         });
@@ -127,7 +127,7 @@ final class Admission {
             if (places.containsKey(arrival.leaf())) {
                 waiting.add(next.get());
             } else if (!awaitElsewhere(arrival)
-                    && !unrevised.setAside(next.get())
+                    && !undated.setAside(next.get(), auction.get().listing().closeNs() - wallNs)
                     && admit(next.get(), members.size(), free)) {
                 places.put(arrival.leaf(), members.size());
                 members.add(next.get());

@@ -169,8 +169,7 @@ final class Allotment {
         if (book.counts(slot)) {
             return Optional.empty();
         }
-        if (UnrevisedChanges.isUnrevised(entry)
-                && book.isChanged(account, entry.replaces(0).orElseThrow())) {
+        if (UndatedChanges.isInVain(book, account, entry)) {
             // Its sender is of a release that knows no nearer reason.
             return Optional.of(Reason.TOO_MANY_BIDS);
         }

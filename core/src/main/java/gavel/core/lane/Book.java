@@ -29,10 +29,10 @@ final class Book {
     record Funded(int bids, double cents) {}
 
     /** A change that the cut may leave out. It frees nothing, and holds what it would add. */
-    private record Doubt(int account, Digest original, int revision, int slot) implements Comparable<Doubt> {
+    private record Doubt(int account, Digest original, long revision, int slot) implements Comparable<Doubt> {
         private static final Comparator<Doubt> ORDER = Comparator.comparingInt(Doubt::account)
                 .thenComparing(Doubt::original)
-                .thenComparingInt(Doubt::revision)
+                .thenComparingLong(Doubt::revision)
                 .thenComparingInt(Doubt::slot);
 
         @Override
@@ -51,6 +51,11 @@ final class Book {
 
     /** The one column of {@link #changed}: the highest revision, over its slot with the largest deposit. */
     private static final int LATEST = 0;
+
+    /** What a revision leaves of that column. It numbers over four times {@link Limits#ENTRIES_PER_SHARD}. */
+    private static final int NUMBER_BITS = Long.numberOfLeadingZeros(Change.MAX_REVISION);
+
+    private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
 
     /** Above any balance, and far enough below overflow that views can be added up. */
     private static final long MAX_HELD_CENTS = 1L << 55;
@@ -99,10 +104,10 @@ final class Book {
         return slots.find(slot) != SlotTable.ABSENT;
     }
 
-    /** Whether some change to this bid has been counted or is held. */
-    boolean isChanged(int account, Digest original) {
-        return highestRevision(account, original) >= 0
-                || !doubtsBelow(account, original, Integer.MAX_VALUE).isEmpty();
+    /** Whether some change to this bid has been counted or is held, with at least this revision. */
+    boolean isChanged(int account, Digest original, long least) {
+        return highestRevision(account, original) >= least
+                || !doubts(account, original, least, Long.MAX_VALUE).isEmpty();
     }
 
     /** The deposit that this change would take the place of. */
@@ -209,17 +214,16 @@ final class Book {
 
     private void apply(int account, Change change, int number, long depositCents) {
         Digest original = change.original();
-        int highest = highestRevision(account, original);
+        long highest = highestRevision(account, original);
         changeCounts[account]++;
         setDeposit(number, 0);
         if (change.revision() > highest
                 || (change.revision() == highest && depositCents > heldCents(account, original))) {
             holder(account, original).ifPresent(old -> setDeposit(old, 0));
-            Set<Doubt> overridden = doubtsBelow(account, original, change.revision());
+            Set<Doubt> overridden = doubts(account, original, 0, change.revision());
             overridden.forEach(doubt -> setDeposit(doubt.slot(), 0));
             overridden.clear();
-            changed.set(
-                    changed.add(claim(account, original)), LATEST, (long) change.revision() << Integer.SIZE | number);
+            changed.set(changed.add(claim(account, original)), LATEST, change.revision() << NUMBER_BITS | number);
             setDeposit(number, depositCents);
         }
     }
@@ -232,16 +236,16 @@ final class Book {
 
     private OptionalInt holder(int account, Digest original) {
         int claim = changed.find(claim(account, original));
-        int number = claim == SlotTable.ABSENT ? slots.find(original) : (int) changed.get(claim, LATEST);
+        int number = claim == SlotTable.ABSENT ? slots.find(original) : (int) changed.get(claim, LATEST) & NUMBER_MASK;
         return number != SlotTable.ABSENT && slots.get(number, ACCOUNT) == account
                 ? OptionalInt.of(number)
                 : OptionalInt.empty();
     }
 
     /** Of the changes that have been counted, or -1. */
-    private int highestRevision(int account, Digest original) {
+    private long highestRevision(int account, Digest original) {
         int claim = changed.size() == 0 ? SlotTable.ABSENT : changed.find(claim(account, original));
-        return claim == SlotTable.ABSENT ? -1 : (int) (changed.get(claim, LATEST) >>> Integer.SIZE);
+        return claim == SlotTable.ABSENT ? -1 : changed.get(claim, LATEST) >>> NUMBER_BITS;
     }
 
     /** A change acts only on its own account's bid. Without the salt, nobody can name a slot to pass for another account. */
@@ -249,8 +253,8 @@ final class Book {
         return new Digest(original.w0(), original.w1(), original.w2(), original.w3() + account * (salt | 1));
     }
 
-    private Set<Doubt> doubtsBelow(int account, Digest original, int revision) {
-        return doubts.subSet(new Doubt(account, original, 0, 0), new Doubt(account, original, revision, 0));
+    private Set<Doubt> doubts(int account, Digest original, long from, long below) {
+        return doubts.subSet(new Doubt(account, original, from, 0), new Doubt(account, original, below, 0));
     }
 
     private static Doubt firstDoubt(int account) {

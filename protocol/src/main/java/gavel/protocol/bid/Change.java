@@ -1,22 +1,27 @@
 package gavel.protocol.bid;
 
 import gavel.wire.Digest;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What a replacement or withdrawal says of the bid that it changes. All of a bid's changes name the same original, so
  * none depends on another's arrival, and the funded one with the highest revision stands.
  *
+ * <p>A revision is a count up to {@link #MAX_COUNTED}, and above that a date: the milliseconds since 2025 began. Counts order
+ * one sender's changes, and dates those of senders that do not know of each other. It is 0 in entries of version 1.
+ *
  * @param original the slot of the bid as it was first sealed
- * @param revision higher in each change than in those sealed before it. It is 0 in entries of version 1.
+ * @param revision higher in each change than in those sealed before it
  */
-public record Change(Digest original, int revision) {
-    public static final int MAX_REVISION = 0xFFFF;
+public record Change(Digest original, long revision) {
+    public static final int MAX_COUNTED = 0xFFFF;
+    public static final long MAX_REVISION = (1L << 40) - 1;
 
-    /** It leaves a quarter of the revisions for changes that come faster than {@link #revisionAt} rises. */
-    private static final int REVISION_AT_CLOSE = 0xC000;
+    private static final long EPOCH_MS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
-    private static final int STEPS_PER_E_FOLD = 6_000;
-    private static final double EVEN_PACE_NS = 600e9;
+    /** However wrong a clock is, this leaves more revisions than an account has entries. */
+    private static final long LAST_DATE = MAX_REVISION - (1 << 20);
 
     public Change {
         if (original.equals(Digest.ZERO)) {
@@ -32,22 +37,25 @@ public record Change(Digest original, int revision) {
         return new Change(original, 1);
     }
 
-    /**
-     * The least revision for a change that is given this long before the close. It lets a sender outrank earlier changes
-     * that it has never seen. It rises every 0.1 s at the close, every 0.7 s an hour before and every 15 s a day before.
-     */
-    public static int revisionAt(long untilCloseNs) {
-        double below = STEPS_PER_E_FOLD * Math.log1p(Math.max(0, untilCloseNs) / EVEN_PACE_NS);
-        return Math.max(1, REVISION_AT_CLOSE - (int) below);
+    /** The least revision for a change that is given at this time. */
+    public static long revisionAt(long timeNs) {
+        return Math.clamp(TimeUnit.NANOSECONDS.toMillis(timeNs) - EPOCH_MS, MAX_COUNTED + 1, LAST_DATE);
     }
 
-    /** This change, with a higher revision if its own is below {@code least}. */
-    public Change atLeast(int least) {
-        return new Change(original, Math.max(revision, least));
+    public static boolean isDate(long revision) {
+        return revision > MAX_COUNTED;
+    }
+
+    /** This change as given at that time, so that it also overrides earlier ones that its sender has never seen. */
+    public Change at(long timeNs) {
+        return new Change(original, Math.max(revision, revisionAt(timeNs)));
     }
 
     /** The change that overrides this one and every earlier one, whichever of them arrive. */
     public Change next() {
+        if (revision == MAX_COUNTED) {
+            throw new IllegalArgumentException("a bid's counted revisions end at " + MAX_COUNTED);
+        }
         return new Change(original, revision + 1);
     }
 }

@@ -22,15 +22,25 @@ import java.util.Optional;
  * objects. Entries that exist are well formed; their signatures and proofs are unchecked. Never change the bytes.
  */
 public record Entries(byte[] bytes) {
-    public static final int VERSION = 1;
+    private static final int VERSION = 1;
 
-    /** The version of an entry with a revision, which takes the lot's upper two bytes. No listing needs them. */
-    public static final int REVISED = 2;
+    /** The version of an entry with a counted revision, which takes the lot's upper two bytes. No listing needs them. */
+    private static final int COUNTED = 2;
 
-    public static final int BID = 1;
-    public static final int WITHDRAWAL = 2;
+    /** An entry with a dated revision begins with this bit. The kind takes the next, and the revision the rest up to the lot. */
+    private static final int DATED = 1 << 31;
 
-    public static final int KIND_AT = 1;
+    private static final int DATED_WITHDRAWAL = 1 << 30;
+
+    /** No deposit needs more, so the rest of its field has a dated revision's lowest bits. */
+    private static final int DEPOSIT_BITS = 54;
+
+    private static final int LOW_BITS = Long.SIZE - DEPOSIT_BITS;
+
+    private static final int BID = 1;
+    private static final int WITHDRAWAL = 2;
+
+    private static final int KIND_AT = 1;
     public static final int LOT_AT = 2;
     private static final int REVISION_AT = LOT_AT;
     public static final int KEY_AT = LOT_AT + Integer.BYTES;
@@ -65,6 +75,28 @@ public record Entries(byte[] bytes) {
         return new Entries(all.array());
     }
 
+    /** Writes an entry's bytes up to {@link #U_AT}, in the lowest version that holds its revision. */
+    public static void putHeader(
+            ByteBuffer out, boolean withdrawal, int lot, VerifyingKey key, Money deposit, Optional<Change> change) {
+        long revision = change.map(Change::revision).orElse(0L);
+        if (revision > 0 && lot != (char) lot) {
+            throw new IllegalArgumentException("no listing has a lot at position " + lot);
+        }
+        long depositField = deposit.cents();
+        if (Change.isDate(revision)) {
+            out.putInt(DATED | (withdrawal ? DATED_WITHDRAWAL : 0) | (int) (revision >>> LOW_BITS))
+                    .putChar((char) lot);
+            depositField |= revision << DEPOSIT_BITS;
+        } else {
+            out.put((byte) (revision == 0 ? VERSION : COUNTED))
+                    .put((byte) (withdrawal ? WITHDRAWAL : BID))
+                    .putInt((int) revision << Character.SIZE | lot);
+        }
+        out.put(key.bytes())
+                .putLong(depositField)
+                .put(change.map(Change::original).orElse(Digest.ZERO).bytes());
+    }
+
     public int count() {
         return bytes.length / SIZE;
     }
@@ -84,17 +116,17 @@ public record Entries(byte[] bytes) {
     }
 
     public boolean isWithdrawal(int index) {
-        return bytes[index * SIZE + KIND_AT] == WITHDRAWAL;
+        return kind(bytes, index * SIZE) == WITHDRAWAL;
     }
 
     /** The lot's position in the listing. */
     public int lot(int index) {
         int field = ByteBuffer.wrap(bytes).getInt(index * SIZE + LOT_AT);
-        return bytes[index * SIZE] == REVISED ? field & Character.MAX_VALUE : field;
+        return bytes[index * SIZE] == VERSION ? field : field & Character.MAX_VALUE;
     }
 
     /** 0 for an original bid, and for a change of version 1. */
-    public int revision(int index) {
+    public long revision(int index) {
         return revision(bytes, index * SIZE);
     }
 
@@ -104,7 +136,7 @@ public record Entries(byte[] bytes) {
     }
 
     public long depositCents(int index) {
-        return ByteBuffer.wrap(bytes).getLong(index * SIZE + DEPOSIT_AT);
+        return depositCents(bytes, index * SIZE);
     }
 
     /** The slot that this entry withdraws or replaces. */
@@ -193,18 +225,42 @@ public record Entries(byte[] bytes) {
         return Arrays.copyOfRange(bytes, index * SIZE + from, index * SIZE + to);
     }
 
-    private static int revision(byte[] bytes, int at) {
-        return bytes[at] == REVISED ? ByteBuffer.wrap(bytes).getChar(at + REVISION_AT) : 0;
+    private static boolean isDated(byte[] bytes, int at) {
+        return bytes[at] < 0;
+    }
+
+    private static int kind(byte[] bytes, int at) {
+        if (isDated(bytes, at)) {
+            return (ByteBuffer.wrap(bytes).getInt(at) & DATED_WITHDRAWAL) == 0 ? BID : WITHDRAWAL;
+        }
+        return bytes[at + KIND_AT];
+    }
+
+    private static long revision(byte[] bytes, int at) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        if (isDated(bytes, at)) {
+            long high = in.getInt(at) & (DATED_WITHDRAWAL - 1);
+            return high << LOW_BITS | in.getLong(at + DEPOSIT_AT) >>> DEPOSIT_BITS;
+        }
+        return bytes[at] == COUNTED ? in.getChar(at + REVISION_AT) : 0;
+    }
+
+    private static long depositCents(byte[] bytes, int at) {
+        long field = ByteBuffer.wrap(bytes).getLong(at + DEPOSIT_AT);
+        return isDated(bytes, at) ? field & ((1L << DEPOSIT_BITS) - 1) : field;
     }
 
     private static void checkForm(byte[] bytes, int at) {
-        long deposit = ByteBuffer.wrap(bytes).getLong(at + DEPOSIT_AT);
-        int kind = bytes[at + KIND_AT];
-        if (bytes[at] != VERSION && bytes[at] != REVISED) {
-            throw malformed(at, "has format version " + bytes[at] + ", not " + VERSION + " or " + REVISED);
+        long deposit = depositCents(bytes, at);
+        int kind = kind(bytes, at);
+        if (bytes[at] != VERSION && bytes[at] != COUNTED && !isDated(bytes, at)) {
+            throw malformed(at, "has format version " + bytes[at] + ", which this release does not know");
         }
-        if (bytes[at] == REVISED && (revision(bytes, at) == 0 || isZero(bytes, at + REPLACES_AT, at + U_AT))) {
-            throw malformed(at, "has format version " + REVISED + ", so must name a slot and have a revision");
+        if (bytes[at] != VERSION && (revision(bytes, at) == 0 || isZero(bytes, at + REPLACES_AT, at + U_AT))) {
+            throw malformed(at, "is not of format version " + VERSION + ", so must name a slot and have a revision");
+        }
+        if (isDated(bytes, at) && !Change.isDate(revision(bytes, at))) {
+            throw malformed(at, "is dated, so must have a revision above " + Change.MAX_COUNTED);
         }
         if (kind != BID && kind != WITHDRAWAL) {
             throw malformed(at, "is neither a bid nor a withdrawal");

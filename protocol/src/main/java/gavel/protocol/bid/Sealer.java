@@ -33,7 +33,8 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < drafts.size(); i++) {
             Draft draft = drafts.get(i);
             out.position(i * Entries.SIZE);
-            putHeader(out, Entries.BID, draft.bidder(), draft.lot(), draft.deposit(), draft.change());
+            Entries.putHeader(
+                    out, false, draft.lot(), draft.bidder().key().verifyingKey(), draft.deposit(), draft.change());
         }
         List<Ciphertext> sealed = Tdh2.seal(
                 cluster.key(),
@@ -55,7 +56,7 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** Withdraws a bid, which is on {@code lot}, with its earlier replacements. */
     public Entries withdrawal(Bidder bidder, int lot, Change change) {
         ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
-        putHeader(out, Entries.WITHDRAWAL, bidder, lot, Money.ZERO, Optional.of(change));
+        Entries.putHeader(out, true, lot, bidder.key().verifyingKey(), Money.ZERO, Optional.of(change));
         return sign(out.array(), List.of(bidder));
     }
 
@@ -81,19 +82,5 @@ public record Sealer(Cluster cluster, Digest auction) {
                             signatures.get(i).bytes());
         }
         return new Entries(bytes);
-    }
-
-    private static void putHeader(
-            ByteBuffer out, int kind, Bidder bidder, int lot, Money deposit, Optional<Change> change) {
-        int revision = change.map(Change::revision).orElse(0);
-        if (revision > 0 && lot != (char) lot) {
-            throw new IllegalArgumentException("no listing has a lot at position " + lot);
-        }
-        out.put((byte) (revision == 0 ? Entries.VERSION : Entries.REVISED))
-                .put((byte) kind)
-                .putInt(revision << Character.SIZE | lot)
-                .put(bidder.key().verifyingKey().bytes())
-                .putLong(deposit.cents())
-                .put(change.map(Change::original).orElse(Digest.ZERO).bytes());
     }
 }

@@ -1,8 +1,8 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.SlotTable;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What each of one account's slots takes in the walk: its own deposit, or what a later change that overrides it takes, if
@@ -14,14 +14,12 @@ import java.util.Arrays;
  * <p>Liars can fill their lanes with one account's changes, so it keeps no object for each.
  */
 final class LeastDeposits {
-    private static final int REVISIONS = Change.MAX_REVISION + 1;
-
     /** In the order of their numbers. */
     private final int[] slots;
 
     private final long[] takenCents;
 
-    /** Each change's group and revision, in order. A group has the changes that name one slot, and goes by one of them. */
+    /** Each change's group and the position of its revision among them all, in order. A group has the changes that name one slot, and goes by one of them. */
     private final long[] places;
 
     /** A tree of minima over the places, with its leaves in the second half. It has the changes that have been visited. */
@@ -34,9 +32,14 @@ final class LeastDeposits {
         Arrays.stream(changes).forEach(groups::put);
         this.slots = Arrays.stream(inRankOrder).sorted().toArray();
         this.takenCents = new long[slots.length];
+        long[] revisions = Arrays.stream(changes)
+                .mapToLong(slot -> register.change(slot).revision())
+                .sorted()
+                .toArray();
+        IntUnaryOperator position =
+                slot -> Arrays.binarySearch(revisions, register.change(slot).revision());
         this.places = Arrays.stream(changes)
-                .mapToLong(
-                        slot -> place(groups.beside(slot), register.change(slot).revision()))
+                .mapToLong(slot -> place(groups.beside(slot), position.applyAsInt(slot)))
                 .sorted()
                 .toArray();
         this.least = new long[2 * places.length];
@@ -50,7 +53,7 @@ final class LeastDeposits {
             }
             if (register.isChange(slot)) {
                 int group = groups.beside(slot);
-                int revision = register.change(slot).revision();
+                int revision = position.applyAsInt(slot);
                 cents = Math.min(cents, leastFrom(group, revision + 1));
                 for (int at = leaf(group, revision); at > 0; at /= 2) {
                     least[at] = Math.min(least[at], cents);
@@ -65,7 +68,7 @@ final class LeastDeposits {
     }
 
     private static long place(int group, int revision) {
-        return (long) group * REVISIONS + revision;
+        return (long) group << Integer.SIZE | revision;
     }
 
     /** Of the first place from this one on. Equal places all give the same one of them, which is as good. */
@@ -77,7 +80,7 @@ final class LeastDeposits {
     /** The least that a visited change of the group takes, from this revision up. */
     private long leastFrom(int group, int revision) {
         long cents = Long.MAX_VALUE;
-        for (int from = leaf(group, revision), to = leaf(group, REVISIONS); from < to; from /= 2, to /= 2) {
+        for (int from = leaf(group, revision), to = leaf(group, Integer.MAX_VALUE); from < to; from /= 2, to /= 2) {
             if (from % 2 == 1) {
                 cents = Math.min(cents, least[from++]);
             }

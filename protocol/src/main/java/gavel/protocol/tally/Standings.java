@@ -206,7 +206,7 @@ public final class Standings {
         }
     }
 
-    private int revision(int slot) {
+    private long revision(int slot) {
         return register.change(slot).revision();
     }
 

@@ -8,6 +8,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
+import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchHeader;
@@ -46,7 +47,7 @@ final class MadeUpDay {
             long deposit,
             long amount,
             Optional<Digest> replaces,
-            int revision,
+            long revision,
             boolean withdrawal,
             boolean signed,
             Digest slot) {
@@ -185,14 +186,13 @@ final class MadeUpDay {
         BitSet signed = new BitSet();
         for (int i = 0; i < run.size(); i++) {
             Entry entry = run.get(i);
-            bytes.position(i * Entries.SIZE)
-                    .put((byte) (entry.revision() == 0 ? Entries.VERSION : Entries.REVISED))
-                    .put((byte) (entry.withdrawal() ? Entries.WITHDRAWAL : Entries.BID))
-                    .putChar((char) entry.revision())
-                    .putChar((char) entry.lot())
-                    .put(key(entry.account()).bytes())
-                    .putLong(entry.deposit())
-                    .put(entry.replaces().orElse(Digest.ZERO).bytes());
+            Entries.putHeader(
+                    bytes.position(i * Entries.SIZE),
+                    entry.withdrawal(),
+                    entry.lot(),
+                    key(entry.account()),
+                    new Money(entry.deposit()),
+                    entry.replaces().map(original -> new Change(original, entry.revision())));
             entry.slot().write(slots, i * Digest.SIZE);
             signed.set(i, entry.signed());
         }

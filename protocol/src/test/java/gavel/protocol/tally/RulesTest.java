@@ -2,6 +2,7 @@ package gavel.protocol.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.bid.Change;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
@@ -27,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RulesTest {
     private static final long[] FUNDS = {100, 10, 40, 25, 400, 3000};
+    private static final long[] REVISIONS = {0, 1, 2, (1L << 32) + 1, Change.MAX_REVISION};
     private static final int LOTS = 4;
     private static final MadeUpDay DAY = new MadeUpDay(1, LOTS, FUNDS);
     private static final Certificate UNSIGNED = new Certificate(List.of());
@@ -296,7 +298,7 @@ class RulesTest {
                     withdrawal ? 0 : dice.nextInt(20),
                     withdrawal ? -1 : dice.nextInt(-1, 10),
                     names,
-                    names.isPresent() ? dice.nextInt(4) : 0,
+                    names.isPresent() ? REVISIONS[dice.nextInt(REVISIONS.length)] : 0,
                     withdrawal,
                     signed,
                     MadeUpDay.slot(dice)));

@@ -96,8 +96,14 @@ class WireVectorsTest {
     private final Sealer sealer = new Sealer(cluster, auction);
     private final Sealer.Bidder bidder = new Sealer.Bidder(key(ACCOUNT), cluster.shardOf(ACCOUNT));
     private final Sealed first = bid(2, new Money(184_050), Optional.empty());
-    private final List<Sealed> entries =
-            List.of(first, bid(2, Money.MAX, Optional.of(Change.first(first.slot()))), withdrawal());
+    private final Change change = Change.first(first.slot());
+    private final Change dated = change.at(CLOSE_NS - 1_000_000);
+    private final List<Sealed> entries = List.of(
+            first,
+            bid(2, Money.MAX, Optional.of(change)),
+            withdrawal(change.next()),
+            bid(2, DEPOSIT, Optional.of(dated)),
+            withdrawal(dated.next()));
 
     @Test
     void theCommittedVectorsAreWhatThisCodeMakes() throws IOException {
@@ -261,8 +267,8 @@ class WireVectorsTest {
         return sealed(sealer.bids(List.of(draft), new Random(amount.cents())), Optional.of(amount), random);
     }
 
-    private Sealed withdrawal() {
-        return sealed(sealer.withdrawal(bidder, 2, Change.first(first.slot()).next()), Optional.empty(), new byte[0]);
+    private Sealed withdrawal(Change made) {
+        return sealed(sealer.withdrawal(bidder, 2, made), Optional.empty(), new byte[0]);
     }
 
     private Sealed sealed(Entries entry, Optional<Money> amount, byte[] random) {

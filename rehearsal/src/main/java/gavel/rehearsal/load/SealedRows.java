@@ -116,7 +116,9 @@ final class SealedRows {
     }
 
     private Change change(BidRow bid) {
-        return changes.merge(bid.target(), Change.first(slots[position(bid.target())]), (last, _) -> last.next());
+        // A row is sealed long before it is sent. Its bid has no other sender, so any date serves.
+        Change first = Change.first(slots[position(bid.target())]).at(0);
+        return changes.merge(bid.target(), first, (last, _) -> last.next());
     }
 
     private Entries copy(BidRow bid, Entries own) {

@@ -173,6 +173,22 @@ class RefusalsTest implements Machine.Operator {
     }
 
     @Test
+    void norDoesACountedChangeBesideADatedOne() {
+        Entries original = bid(day, anna, 100);
+        Change first = Change.first(slot(day, original));
+        assertThat(send(1, day, original)).isEqualTo("receipt");
+        assertThat(send(1, day, seal(day, anna, 100, Optional.of(first.next()))))
+                .isEqualTo("receipt");
+        assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first)))).isEqualTo("receipt");
+        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        assertThat(send(1, day, seal(day, anna, 100, Optional.of(first.at(0))))).isEqualTo("receipt");
+        agenda.after(100 * MS, obstacle::remove);
+        assertThat(send(LAST, day, day.withdrawal(anna, 0, first.next().next())))
+                .isEqualTo("too_many_bids");
+        assertThat(send(LAST, day, day.withdrawal(anna, 0, first.at(0).next()))).isEqualTo("receipt");
+    }
+
+    @Test
     void anEntryThatOutrunsItsAccountsEnrolmentIsCountedWithIt() {
         Network.Obstacle obstacle = withhold(LogMessage.class);
         Sealer.Bidder boris = enrol("boris");

@@ -132,7 +132,7 @@ final class NaiveTally {
         return areRivals(later, earlier) && revision(later) > revision(earlier);
     }
 
-    private static int revision(Bid bid) {
+    private static long revision(Bid bid) {
         return bid.entry().revision(0);
     }
 
