@@ -44,7 +44,7 @@ class ChangeTest {
     void aRevisionDisturbsNoOtherField(long revision) {
         Change change = new Change(FIRST.original(), revision);
         for (Money deposit : List.of(Money.ZERO, new Money(Money.MAX.cents() - 1), Money.MAX)) {
-            Entries entry = new Entries(header(deposit, change).array());
+            Entries entry = new Entries(header(deposit, change));
             assertThat(entry.change(0)).contains(change);
             assertThat(entry.depositCents(0)).isEqualTo(deposit.cents());
             assertThat(entry.isWithdrawal(0)).isEqualTo(deposit.equals(Money.ZERO));
@@ -54,15 +54,15 @@ class ChangeTest {
 
     @Test
     void aCountHasNoSecondFormAsADate() {
-        ByteBuffer bytes = header(Money.MAX, FIRST.at(0));
-        bytes.putInt(0, bytes.getInt(0) - 1);
-        assertThatIllegalArgumentException().isThrownBy(() -> new Entries(bytes.array()));
+        byte[] bytes = header(Money.MAX, FIRST.at(0));
+        bytes[3]--;
+        assertThatIllegalArgumentException().isThrownBy(() -> new Entries(bytes));
     }
 
-    private static ByteBuffer header(Money deposit, Change change) {
+    private static byte[] header(Money deposit, Change change) {
         ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
         Entries.putHeader(
                 out, deposit.equals(Money.ZERO), 49_999, new VerifyingKey(5, 6, 7, 8), deposit, Optional.of(change));
-        return out;
+        return out.array();
     }
 }
