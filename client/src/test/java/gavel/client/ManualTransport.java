@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The sending policy of one client in simulated time, 10 ms from validators that answer as the test says. */
 final class ManualTransport implements Transport, Errands {
@@ -63,9 +64,15 @@ final class ManualTransport implements Transport, Errands {
     }
 
     CompletableFuture<Fate> send(Entries entry) {
-        Parcel parcel = new Parcel(entry, 0);
-        Delivery.start(routes, this, List.of(parcel));
-        return parcel.fate();
+        return sendTogether(entry).getFirst();
+    }
+
+    List<CompletableFuture<Fate>> sendTogether(Entries entries) {
+        List<Parcel> parcels = IntStream.range(0, entries.count())
+                .mapToObj(i -> new Parcel(entries, i))
+                .toList();
+        Delivery.start(routes, this, parcels);
+        return parcels.stream().map(Parcel::fate).toList();
     }
 
     long nowMs() {

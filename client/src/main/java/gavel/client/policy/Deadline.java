@@ -13,6 +13,9 @@ final class Deadline {
     /** A validator that has taken the entries holds them until the cut says whether they count, for 8 s at most. */
     private static final long FOR_THE_CUT_NS = MILLISECONDS.toNanos(9_000);
 
+    /** So near the close, no time is spared. */
+    private static final long HURRY_NS = MILLISECONDS.toNanos(10_000);
+
     private final Transport transport;
     private final long closeNs;
     private final long startNs;
@@ -29,6 +32,11 @@ final class Deadline {
 
     long untilCloseNs() {
         return closeNs - transport.wallNs();
+    }
+
+    /** How long a wait can be drawn out at no risk to the entries: a twentieth of the time until they must hurry. */
+    long spareNs() {
+        return Math.clamp((untilCloseNs() - HURRY_NS) / 20, 0, LONG_NS);
     }
 
     /** A wait grows to such a part of the time so far, but not past half the time that is left until the close. */

@@ -222,7 +222,8 @@ public final class Delivery {
         Attempt attempt = new Attempt(this, routes, route, parcels.open(), waves, choosy);
         flying.add(attempt);
         convoy.add(turn, attempt.asked, attempt);
-        return routes.carry(route, attempt.asked.size());
+        // A copy can take room for good, and those of bursts add up to a good part of a shard.
+        return routes.carry(route, attempt.asked.size()) + (burst ? deadline.spareNs() : 0);
     }
 
     private void awaitWave(long extraNs) {
