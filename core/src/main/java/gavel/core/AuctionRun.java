@@ -202,6 +202,7 @@ final class AuctionRun {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
             lanes.backlog(opening.shardBacklogNs());
+            lanes.openingIsBusy(opening.isBusy());
             lanes.round();
         }
         return !stopped;

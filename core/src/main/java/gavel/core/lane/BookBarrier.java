@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,18 +45,17 @@ final class BookBarrier {
     private final Self self;
     private final Replica replica;
     private final FirmLanes firm;
-    private final Predicate<Held> isInBook;
+    private final Bookkeeper bookkeeper;
     private List<Consumer<Boolean>> gathering = new ArrayList<>();
     private @Nullable Group asked;
     private long askedNs;
     private boolean looking;
 
-    /** @param isInBook asked only of certified batches above the firm ones that have been checked */
-    BookBarrier(Self self, Replica replica, FirmLanes firm, Predicate<Held> isInBook) {
+    BookBarrier(Self self, Replica replica, FirmLanes firm, Bookkeeper bookkeeper) {
         this.self = self;
         this.replica = replica;
         this.firm = firm;
-        this.isInBook = isInBook;
+        this.bookkeeper = bookkeeper;
     }
 
     /** Tells {@code waiter} true, or false if no quorum is in reach or the book does not catch up in some seconds. */
@@ -95,7 +93,7 @@ final class BookBarrier {
             return false;
         }
         for (int number = firm.firm(lane.id()).size() + 1; number <= tip.number(); number++) {
-            if (lane.certified(number).filter(isInBook).isEmpty()) {
+            if (lane.certified(number).filter(bookkeeper::holdsAhead).isEmpty()) {
                 return false;
             }
         }
@@ -117,9 +115,12 @@ final class BookBarrier {
         if (group != null) {
             // Tips that have been reached are struck out.
             group.tips.replaceAll((_, tips) -> tips.stream().allMatch(this::hasReached) ? List.of() : tips);
-            boolean reached = firm.complete()
-                    || group.tips.values().stream().filter(List::isEmpty).count()
-                            >= self.cluster().quorum();
+            boolean reached = bookkeeper.isCurrent()
+                    && (firm.complete()
+                            || group.tips.values().stream()
+                                            .filter(List::isEmpty)
+                                            .count()
+                                    >= self.cluster().quorum());
             if (reached || ++group.looks >= MOST_LOOKS || !self.liveness().hasQuorum()) {
                 asked = null;
                 group.waiters.forEach(waiter -> waiter.accept(reached));

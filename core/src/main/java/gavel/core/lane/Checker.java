@@ -92,13 +92,17 @@ final class Checker implements FirmLanes {
     }
 
     void tick() {
-        long behind = replica.lanes().stream()
-                .mapToLong(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
-                .sum();
-        if (behind > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
+        if (isFarBehind()) {
             vouchers.ask();
         }
         advance();
+    }
+
+    boolean isFarBehind() {
+        long behind = replica.lanes().stream()
+                .mapToLong(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
+                .sum();
+        return behind > self.host().threshold(Threshold.FAR_BEHIND) && !complete();
     }
 
     /** Every firm batch with an earlier stamp has been checked. */

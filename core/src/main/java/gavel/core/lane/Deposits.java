@@ -47,9 +47,10 @@ public final class Deposits {
         barrier.await(then);
     }
 
-    /** Whether some batch here has the only entry of {@code entry}, certified or not. */
+    /** Whether some batch here may have the only entry of {@code entry}, certified or not. */
     public boolean holdsCopy(Entries entry) {
-        return replica.leaves().find(entry.leaf(0), entry).isPresent();
+        return !replica.leaves().isWhole()
+                || replica.leaves().find(entry.leaf(0), entry).isPresent();
     }
 
     /** What would now be held against that entry's account. */

@@ -4,9 +4,12 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,9 @@ final class LeafIndex {
     private final long[][] parts = new long[1 << PART_BITS][4];
 
     private final int[] partSizes = new int[1 << PART_BITS];
+    /** The runs whose entries have no cells yet. */
+    private final Deque<Run> unindexed = new ArrayDeque<>();
+
     private int nextSerial = 1;
 
     /** @param salt secret from bidders, who could otherwise grind leaves that collide */
@@ -55,19 +61,50 @@ final class LeafIndex {
      */
     void add(Held batch, MerkleTree tree, long nowNs, Predicate<Held> stays) {
         if (tree.count() > 0) {
-            runs.add(new Run(nextSerial, nowNs, batch));
+            index(append(batch, nowNs), tree::leaf, stays);
         }
-        for (int i = 0; i < tree.count(); i++) {
-            long hash = hash(tree.leaf(i));
+    }
+
+    /** Adds a batch whose entries are not found until {@link #catchUp} has come to it. That takes no time. */
+    void addForLater(Held batch, long nowNs) {
+        if (batch.entries().count() > 0) {
+            unindexed.add(append(batch, nowNs));
+        }
+    }
+
+    /** Whether an entry that is not found is in no batch. */
+    boolean isWhole() {
+        return unindexed.isEmpty();
+    }
+
+    /** Indexes about so many of the entries that were left for later. */
+    void catchUp(int entries, Predicate<Held> stays) {
+        for (int done = 0; done < entries && !unindexed.isEmpty(); ) {
+            Run run = unindexed.removeLast();
+            index(run, run.batch.entries()::leaf, stays);
+            done += run.batch.entries().count();
+        }
+    }
+
+    private Run append(Held batch, long nowNs) {
+        Run run = new Run(nextSerial, nowNs, batch);
+        runs.add(run);
+        nextSerial += batch.entries().count();
+        return run;
+    }
+
+    private void index(Run run, IntFunction<Digest> leaves, Predicate<Held> stays) {
+        Held batch = run.batch;
+        for (int i = 0; i < batch.entries().count(); i++) {
+            long hash = hash(leaves.apply(i));
             int which = partOf(hash);
             long[] part = parts[which];
             int at = probe(part, (int) hash, batch.entries(), i);
             Location earlier = part[at] == 0 ? null : locate((int) part[at]);
             if (earlier == null || !stays.test(earlier.batch())) {
                 partSizes[which] += part[at] == 0 ? 1 : 0;
-                part[at] = hash << Integer.SIZE | nextSerial;
+                part[at] = hash << Integer.SIZE | (run.first + i);
             }
-            nextSerial++;
             if (partSizes[which] * 2 > part.length) {
                 parts[which] = SlotTable.doubled(part);
             }

@@ -1,6 +1,7 @@
 package gavel.core.lane;
 
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
@@ -211,7 +212,8 @@ final class Replica {
     /** Stores a batch that has been verified, and counts it as one that may have had this process's vote. */
     void keep(StoredBatch stored, Held batch, MerkleTree tree) {
         disk.put(stored, batch.id());
-        hold(stored, batch, tree);
+        leaves.add(batch, tree, self.host().monotonicNs(), this::isDependable);
+        hold(stored, batch);
     }
 
     /** Bidding has ended here, so no claim is added. From now on {@link #prune} must be called apart from saving. */
@@ -304,12 +306,11 @@ final class Replica {
         }
     }
 
-    private void hold(StoredBatch stored, Held batch, MerkleTree tree) {
+    private void hold(StoredBatch stored, Held batch) {
         Lane lane = lane(batch.lane());
         if (batch.number() > lane.height()) {
             lane.promise(stored.promise());
         }
-        leaves.add(batch, tree, self.host().monotonicNs(), this::isDependable);
         lane.hold(batch);
     }
 
@@ -331,7 +332,15 @@ final class Replica {
         int aboveTip = batch.number() - lane(batch.lane()).height();
         leftToLoad -= batch.weight();
         if (leftToLoad >= 0 || (aboveTip >= 0 && aboveTip <= Lane.WINDOW)) {
-            hold(stored, batch, stored.entries().tree());
+            long nowNs = self.host().monotonicNs();
+            // Hashing would be most of a start. Clients may still wait for the last batches, and seldom send older
+            // entries.
+            if (aboveTip >= -self.host().threshold(Threshold.BATCHES_IN_FLIGHT)) {
+                leaves.add(batch, stored.entries().tree(), nowNs, this::isDependable);
+            } else {
+                leaves.addForLater(batch, nowNs);
+            }
+            hold(stored, batch);
         }
     }
 

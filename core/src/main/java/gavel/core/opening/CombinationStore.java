@@ -67,10 +67,15 @@ final class CombinationStore {
         stored(self, auction, chunk).ifPresent(whole -> self.send(to, whole));
     }
 
-    /** Takes up what an earlier boot stored, which is verified again like anyone's. */
+    /** Takes up what an earlier boot stored, which it had verified. Without testimony it needs a job, like anyone's. */
     void load(ChunkState state, long longAgoNs) {
         Optional<Whole> stored = stored(self, parts.auction(), state.id);
-        stored.ifPresent(whole -> inbox.put(self.validator(), whole));
+        stored.ifPresent(whole -> whole.testimony()
+                .filter(_ -> whole.form() == Form.BLINDED && isUsable(whole.combination()))
+                .ifPresentOrElse(
+                        word -> parts.chunks()
+                                .move(state, new Locked(whole.combination(), word.openable(), Optional.empty())),
+                        () -> inbox.put(self.validator(), whole)));
         if (stored.isEmpty() && state.source.isOlderThan(longAgoNs) && state.stage() instanceof Uncombined chunk) {
             foundLate.add(state.id);
             chunk.begunElsewhere = true;

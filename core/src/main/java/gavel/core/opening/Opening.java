@@ -159,6 +159,7 @@ public final class Opening {
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();
         found.forEach(state -> combinations.load(state, longAgoNs));
         found.forEach(this::review);
+        unblinder.start(found);
         Conditions now = new Conditions(
                 parts.blinds().suffice(),
                 parts.peers().quorate(),
@@ -238,6 +239,11 @@ public final class Opening {
     public long shardBacklogNs() {
         parts.turns().refresh();
         return parts.peers().credibleBacklogNs();
+    }
+
+    /** Whether amounts are lacking, and arithmetic for them is running or waiting here. */
+    public boolean isBusy() {
+        return opened == null && !parts.jobs().isIdle();
     }
 
     public void stop() {

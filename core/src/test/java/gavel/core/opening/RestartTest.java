@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.NetworkedHost;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Combination;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +63,24 @@ class RestartTest {
         assertThat(run.sent(Shared.class).stream().map(sent -> ((Shared) sent.message()).chunk()))
                 .isNotEmpty()
                 .doesNotContain(new ChunkId(Optional.of(Day.BUSY), 0), new ChunkId(Optional.of(Day.BUSY), 1));
+    }
+
+    @Test
+    void aRestartedValidatorDoesNotStoreItsCombinationsAgain() {
+        all.close();
+        all.assertOpensWithin(ofSeconds(1));
+        Openings.Member member = all.member(4);
+        List<Combination> stored = new ArrayList<>();
+        Tables.COMBINATIONS.scan(member.host, stored::add, all.auction.id());
+        List<byte[]> written = List.copyOf(member.disk.values());
+        all.crash(4);
+        member.start();
+        all.assertOpensWithin(ofSeconds(1));
+
+        long rewritten = member.disk.values().stream()
+                .filter(value -> !written.contains(value))
+                .count();
+        assertThat(rewritten).isLessThan(stored.size());
     }
 
     @Test
