@@ -41,4 +41,32 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <!-- Fewer than elsewhere, since these clusters are the largest and their days are short. -->
+              <forkCount>0.125C</forkCount>
+              <excludedGroups>all-cores</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- The classes marked @OnAllCores, once no real cluster runs. -->
+          <execution>
+            <id>all-cores</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>all-cores</groups>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client's policy against real validators. Every time here is simulated, and so the same on any machine. */
+@OnAllCores
 class ClientPolicyTest {
     private static final long END_MS = -400;
 

@@ -8,13 +8,11 @@ import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Shows that the simulator's faults reach each known mistake, and that its ordinary invariants then notice. */
-@Execution(ExecutionMode.CONCURRENT)
+@OnAllCores
 class PlantedBugTest {
     private static final int MOST_DAYS = 1_800;
     private static final int CORES = Runtime.getRuntime().availableProcessors();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+@OnAllCores
 class SimulationTest {
     private static final int DAYS = 24;
 
