@@ -15,7 +15,7 @@ import java.util.function.Function;
  * @param reader takes a ByteBuffer and returns an Object
  * @param writer takes an Object and an Output
  */
-record Codec(MethodHandle reader, MethodHandle writer) {
+record Codec(MethodHandle reader, MethodHandle writer, Scale scale) {
     private static final MethodHandle APPLY = method(Function.class, "apply", Object.class, Object.class);
     private static final MethodHandle ACCEPT =
             method(BiConsumer.class, "accept", void.class, Object.class, Object.class);
@@ -25,8 +25,8 @@ record Codec(MethodHandle reader, MethodHandle writer) {
         writer = writer.asType(methodType(void.class, Object.class, Output.class));
     }
 
-    static Codec of(Function<ByteBuffer, Object> reader, BiConsumer<Object, Output> writer) {
-        return new Codec(APPLY.bindTo(reader), ACCEPT.bindTo(writer));
+    static Codec of(Function<ByteBuffer, Object> reader, BiConsumer<Object, Output> writer, Scale scale) {
+        return new Codec(APPLY.bindTo(reader), ACCEPT.bindTo(writer), scale);
     }
 
     /** A constructor's IllegalArgumentException comes out as a {@link MalformedException}. */

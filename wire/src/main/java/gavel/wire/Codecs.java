@@ -16,27 +16,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Derives, once per type, the reader and writer of the encoding that {@link Wire} describes. */
 final class Codecs {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.publicLookup();
     private static final MethodType UNARY = MethodType.genericMethodType(1);
 
-    private static final Codec INT = Codec.of(ByteBuffer::getInt, (v, out) -> out.putInt((int) v));
-    private static final Codec LONG = Codec.of(ByteBuffer::getLong, (v, out) -> out.putLong((long) v));
+    private static final Codec INT =
+            Codec.of(ByteBuffer::getInt, (v, out) -> out.putInt((int) v), Scale.fixed(Integer.BYTES, Integer.BYTES));
+    private static final Codec LONG =
+            Codec.of(ByteBuffer::getLong, (v, out) -> out.putLong((long) v), Scale.fixed(Long.BYTES, Long.BYTES));
     private static final Codec BOOLEAN =
-            Codec.of(in -> choice(in, 2) == 1, (v, out) -> out.putByte((boolean) v ? 1 : 0));
-    private static final Codec BYTES = Codec.of(in -> take(in, count(in)), (v, out) -> putCounted((byte[]) v, out));
+            Codec.of(in -> choice(in, 2) == 1, (v, out) -> out.putByte((boolean) v ? 1 : 0), Scale.fixed(1, 1));
+    private static final Codec BYTES = Codec.of(
+            in -> take(in, count(in)),
+            (v, out) -> putCounted((byte[]) v, out),
+            in -> Scale.ARRAY + Scale.skip(in, count(in)));
     private static final Codec STRING = Codec.of(
             in -> utf8(take(in, count(in))),
-            (v, out) -> putCounted(((String) v).getBytes(StandardCharsets.UTF_8), out));
+            (v, out) -> putCounted(((String) v).getBytes(StandardCharsets.UTF_8), out),
+            in -> 2 * (Scale.ARRAY + Scale.skip(in, count(in))));
     private static final Map<Class<?>, Codec> BASIC = Map.of(
             int.class, INT,
-            Integer.class, INT,
+            Integer.class, boxed(INT),
             long.class, LONG,
-            Long.class, LONG,
+            Long.class, boxed(LONG),
             boolean.class, BOOLEAN,
-            Boolean.class, BOOLEAN,
+            Boolean.class, boxed(BOOLEAN),
             byte[].class, BYTES,
             String.class, STRING);
 
@@ -81,7 +88,9 @@ final class Codecs {
         if (type.isEnum()) {
             Object[] constants = Objects.requireNonNull(type.getEnumConstants());
             return Codec.of(
-                    in -> constants[choice(in, constants.length)], (v, out) -> out.putByte(((Enum<?>) v).ordinal()));
+                    in -> constants[choice(in, constants.length)],
+                    (v, out) -> out.putByte(((Enum<?>) v).ordinal()),
+                    Scale.fixed(1, Integer.BYTES));
         }
         if (type.isRecord()) {
             return record(type);
@@ -92,11 +101,21 @@ final class Codecs {
         throw new IllegalStateException(type + " has no encoding");
     }
 
+    private static Codec boxed(Codec primitive) {
+        return new Codec(primitive.reader(), primitive.writer(), Scale.record(List.of(primitive.scale())));
+    }
+
     private static Codec fixed(Class<?> type) throws ReflectiveOperationException {
         int size = type.getField("SIZE").getInt(null);
         MethodHandle fromBytes = LOOKUP.unreflect(type.getMethod("fromBytes", byte[].class));
-        Codec bytes = Codec.of(in -> take(in, size), (v, out) -> out.put(((Fixed) v).bytes()));
-        return new Codec(MethodHandles.filterReturnValue(bytes.reader(), fromBytes.asType(UNARY)), bytes.writer());
+        Codec bytes = Codec.of(
+                in -> take(in, size),
+                (v, out) -> out.put(((Fixed) v).bytes()),
+                Scale.fixed(size, Scale.OBJECT + Scale.ARRAY + size));
+        return new Codec(
+                MethodHandles.filterReturnValue(bytes.reader(), fromBytes.asType(UNARY)),
+                bytes.writer(),
+                bytes.scale());
     }
 
     private static Codec record(Class<?> type) throws ReflectiveOperationException {
@@ -104,12 +123,14 @@ final class Codecs {
         int count = components.length;
         Class<?>[] types = new Class<?>[count];
         MethodHandle[] readers = new MethodHandle[count];
+        Scale[] scales = new Scale[count];
         MethodHandle writer = MethodHandles.empty(INT.writer().type());
         for (int i = count - 1; i >= 0; i--) {
             Codec codec = of(components[i].getGenericType());
             MethodHandle getter = LOOKUP.unreflect(components[i].getAccessor()).asType(UNARY);
             types[i] = components[i].getType();
             readers[i] = codec.reader();
+            scales[i] = codec.scale();
             writer = MethodHandles.foldArguments(writer, MethodHandles.filterArguments(codec.writer(), 0, getter));
         }
         MethodHandle constructor =
@@ -119,7 +140,7 @@ final class Codecs {
                 MethodHandles.filterArguments(constructor, 0, readers),
                 INT.reader().type(),
                 new int[count]);
-        return new Codec(reader, writer);
+        return new Codec(reader, writer, Scale.record(List.of(scales)));
     }
 
     private static Codec sealed(Class<?> type) {
@@ -133,19 +154,21 @@ final class Codecs {
             }
             tags.put(member, tag);
         }
+        Function<ByteBuffer, Codec> tagged = in -> {
+            int tag = Byte.toUnsignedInt(in.get());
+            Codec codec = byTag.get(tag);
+            if (codec == null) {
+                throw new MalformedException("no " + type.getSimpleName() + " has tag " + tag);
+            }
+            return codec;
+        };
         return Codec.of(
-                in -> {
-                    int tag = Byte.toUnsignedInt(in.get());
-                    Codec codec = byTag.get(tag);
-                    if (codec == null) {
-                        throw new MalformedException("no " + type.getSimpleName() + " has tag " + tag);
-                    }
-                    return codec.read(in);
-                },
+                in -> tagged.apply(in).read(in),
                 (v, out) -> {
                     out.putByte(Objects.requireNonNull(tags.get(v.getClass())));
                     of(v.getClass()).write(v, out);
-                });
+                },
+                in -> tagged.apply(in).scale().weigh(in));
     }
 
     private static List<Class<?>> members(Class<?> type) {
@@ -172,15 +195,25 @@ final class Codecs {
                     List<?> values = (List<?>) v;
                     out.putInt(values.size());
                     values.forEach(value -> element.write(value, out));
+                },
+                in -> {
+                    long bytes = Scale.LIST;
+                    for (int left = count(in); left > 0; left--) {
+                        bytes += Scale.LIST_SLOT + element.scale().weigh(in);
+                    }
+                    return bytes;
                 });
     }
 
     private static Codec optional(Codec element) {
-        return Codec.of(in -> choice(in, 2) == 1 ? Optional.of(element.read(in)) : Optional.empty(), (v, out) -> {
-            Optional<?> optional = (Optional<?>) v;
-            out.putByte(optional.isPresent() ? 1 : 0);
-            optional.ifPresent(value -> element.write(value, out));
-        });
+        return Codec.of(
+                in -> choice(in, 2) == 1 ? Optional.of(element.read(in)) : Optional.empty(),
+                (v, out) -> {
+                    Optional<?> optional = (Optional<?>) v;
+                    out.putByte(optional.isPresent() ? 1 : 0);
+                    optional.ifPresent(value -> element.write(value, out));
+                },
+                in -> choice(in, 2) == 1 ? Scale.OBJECT + element.scale().weigh(in) : Integer.BYTES);
     }
 
     private static int choice(ByteBuffer in, int choices) {

@@ -2,6 +2,7 @@ package gavel.wire;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 
 /**
  * The one binary encoding, derived from a type's declaration. Each value has exactly one encoding.
@@ -49,15 +50,27 @@ public final class Wire {
 
     /** Decodes all that remains of {@code in}, or throws {@link MalformedException}. */
     public static <T> T decode(Class<T> type, ByteBuffer in) {
-        Object value;
+        return type.cast(readAll(type, in, Codecs.of(type)::read));
+    }
+
+    /**
+     * At most how many bytes of heap it would take to {@link #decode} all that remains of {@code in}, which can be ten times
+     * as many as that. It may throw {@link MalformedException}, but does not check what constructors do.
+     */
+    public static long decodedBytes(Class<?> type, ByteBuffer in) {
+        return readAll(type, in, Codecs.of(type).scale()::weigh);
+    }
+
+    private static <T> T readAll(Class<?> type, ByteBuffer in, Function<ByteBuffer, T> reader) {
+        T value;
         try {
-            value = Codecs.of(type).read(in);
+            value = reader.apply(in);
         } catch (BufferUnderflowException e) {
             throw new MalformedException("the " + type.getSimpleName() + " is cut short", e);
         }
         if (in.hasRemaining()) {
             throw new MalformedException(in.remaining() + " bytes follow the " + type.getSimpleName());
         }
-        return type.cast(value);
+        return value;
     }
 }

@@ -15,6 +15,7 @@ import gavel.protocol.lane.Votes;
 import gavel.protocol.quorum.Checks;
 import gavel.wire.MerkleTree;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -26,6 +27,12 @@ final class TickInbox {
     /** Seconds of ticks from every peer. Only a process whose disk has stopped comes near it. */
     private static final int MOST_WAITING = 8192;
 
+    /** What one peer's waiting ticks may hold, in entries. It is all that an honest owner has in flight. */
+    static final int MOST_FROM_A_PEER = 16_384;
+
+    /** A full list of votes takes as much memory as so many entries. */
+    private static final int VOTES_WEIGHT = 10;
+
     private record Arrival(int sender, LaneMessage.Tick tick) {}
 
     private record Check(int sender, boolean isVote, Function<Checks, BooleanSupplier> verdict, Runnable take) {}
@@ -35,18 +42,24 @@ final class TickInbox {
     private final Replica replica;
     private final Allowances allowances;
     private final List<Arrival> waiting = new ArrayList<>();
+    private final int[] weightBySender;
 
     TickInbox(Self self, Listing listing, Replica replica, Allowances allowances) {
         this.self = self;
         this.listing = listing;
         this.replica = replica;
         this.allowances = allowances;
+        this.weightBySender = new int[self.cluster().size() + 1];
     }
 
     void add(int sender, LaneMessage.Tick tick) {
+        int weight = VOTES_WEIGHT * tick.votes().size()
+                + tick.batch().map(it -> it.entries().count()).orElse(0);
         if (waiting.size() < MOST_WAITING
+                && weightBySender[sender] + weight <= MOST_FROM_A_PEER
                 && (tick.batch().isPresent() || !tick.votes().isEmpty())) {
             waiting.add(new Arrival(sender, tick));
+            weightBySender[sender] += weight;
         }
     }
 
@@ -69,6 +82,7 @@ final class TickInbox {
             arrival.tick().batch().ifPresent(batch -> checks.add(check(arrival.sender(), batch)));
         }
         waiting.clear();
+        Arrays.fill(weightBySender, 0);
         List<Check> sound = sound(checks);
         sound.stream().filter(Check::isVote).forEach(check -> check.take().run());
         replica.countVotes();

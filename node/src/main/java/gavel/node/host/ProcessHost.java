@@ -53,11 +53,15 @@ public record ProcessHost(CoreThread core, Workers pool, Network<Message> networ
 
     @Override
     public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
+        Runnable letGo = network.holdMessage();
         pool.at(priority).execute(() -> {
             try {
                 T result = job.get();
                 Executor back = priority == Priority.URGENT ? core::executeFirst : core;
-                back.execute(() -> then.accept(result));
+                back.execute(() -> {
+                    then.accept(result);
+                    letGo.run();
+                });
             } catch (RuntimeException | Error failure) {
                 core.execute(() -> {
                     throw failure;

@@ -1,12 +1,11 @@
 package gavel.node.net;
 
 import gavel.client.net.Tls;
-import gavel.core.message.Message;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -36,11 +35,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Runnable onRoom;
 
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
-    private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    private final ByteBuf header =
+            Unpooled.wrappedBuffer(new byte[HEADER_BYTES]).clear();
     private int incomingLength = NO_FRAME;
     private long incomingNumber;
-    private byte @Nullable [] incoming;
-    private int readBytes;
+    private @Nullable ByteBuf incoming;
     private long unconfirmedBytes;
     private boolean waitingForRoom;
     private int silentChecks;
@@ -105,7 +104,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         unread.clear();
         link.inbox().forget(onRoom);
         if (incoming != null) {
-            link.inbox().release(incoming.length);
+            link.inbox().release(incomingLength);
+            incoming.release();
             incoming = null;
         }
         Tls.drop(channel);
@@ -187,15 +187,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     waitingForRoom = true;
                     break;
                 }
-                incoming = new byte[incomingLength];
+                // Every liar may keep a long frame unfinished, and a full heap has no room for those.
+                incoming = incomingLength > HeavyFrames.LIGHT_BYTES
+                        ? Unpooled.directBuffer(incomingLength, incomingLength)
+                        : Unpooled.wrappedBuffer(new byte[incomingLength]).clear();
             }
-            byte[] frame = incoming;
-            int before = readBytes;
+            ByteBuf frame = incoming;
+            int before = frame.readableBytes();
             if (!fill(frame)) {
-                unconfirmedBytes += readBytes - before;
+                unconfirmedBytes += frame.readableBytes() - before;
                 break;
             }
-            unconfirmedBytes += HEADER_BYTES + frame.length - before;
+            unconfirmedBytes += HEADER_BYTES + incomingLength - before;
             incoming = null;
             incomingLength = NO_FRAME;
             link.received(incomingNumber, frame);
@@ -208,33 +211,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Reads headers until one announces a frame. Returns whether one has. */
     private boolean readHeader() {
-        while (incomingLength == NO_FRAME && fill(header.array())) {
-            incomingLength = header.rewind().getInt();
-            if (incomingLength < NO_FRAME || incomingLength > Message.MAX_BYTES) {
+        while (incomingLength == NO_FRAME && fill(header)) {
+            incomingLength = header.readInt();
+            if (incomingLength < NO_FRAME || incomingLength > link.longestFrame()) {
                 close("it announced a message of " + Integer.toUnsignedLong(incomingLength) + " bytes");
                 return false;
             }
-            incomingNumber = header.getLong();
-            link.confirmed(header.getLong());
+            incomingNumber = header.readLong();
+            link.confirmed(header.readLong());
+            header.clear();
         }
         return incomingLength != NO_FRAME;
     }
 
     /** Moves unread bytes into {@code target}, going on from the last call. Returns whether it is full. */
-    private boolean fill(byte[] target) {
-        while (readBytes < target.length) {
+    private boolean fill(ByteBuf target) {
+        while (target.isWritable()) {
             ByteBuf first = unread.peek();
             if (first == null) {
                 return false;
             }
-            int count = Math.min(first.readableBytes(), target.length - readBytes);
-            first.readBytes(target, readBytes, count);
-            readBytes += count;
+            target.writeBytes(first, Math.min(first.readableBytes(), target.writableBytes()));
             if (!first.isReadable()) {
                 unread.remove().release();
             }
         }
-        readBytes = 0;
         return true;
     }
 }

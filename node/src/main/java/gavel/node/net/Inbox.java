@@ -8,17 +8,23 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one validator has sent that the receiver has not yet handled. When it is full its connections stop reading, and
+ * What one validator has sent that the receiver is not yet done with, by the heap that it takes. When it is full its connections stop reading, and
  * TCP slows the sender. It holds the receiver's thread for one short turn at a time, so a flood delays only itself.
  */
 final class Inbox {
-    private static final long MAX_BYTES = 4 << 20;
+    static final int MAX_BYTES = 4 << 20;
     /** What a decoded message is taken to cost beyond its bytes, so that tiny ones are bounded too. */
     private static final int OVERHEAD_BYTES = 256;
 
     private static final long TURN_NS = 500_000;
 
-    private record Letter(int bytes, Runnable delivery) {}
+    /** Gives a message to the receiver. */
+    interface Delivery {
+        /** @param done to be run once nothing has the message in hand */
+        void run(Runnable done);
+    }
+
+    private record Letter(int bytes, Delivery delivery) {}
 
     private final Executor receiverThread;
     private final Queue<Letter> letters = new ArrayDeque<>();
@@ -52,8 +58,13 @@ final class Inbox {
         waitingForRoom.remove(onRoom);
     }
 
+    /** Changes what is reserved for a frame, whether or not there is room. */
+    synchronized void grow(int fromBytes, int toBytes) {
+        reservedBytes += toBytes - fromBytes;
+    }
+
     /** Adds a frame that was reserved. */
-    void add(int bytes, Runnable delivery) {
+    void add(int bytes, Delivery delivery) {
         synchronized (this) {
             letters.add(new Letter(bytes, delivery));
             if (turnQueued) {
@@ -67,8 +78,8 @@ final class Inbox {
     private void takeTurn() {
         long startNs = System.nanoTime();
         for (Letter letter = next(); letter != null; letter = next()) {
-            letter.delivery().run();
-            release(letter.bytes());
+            int bytes = letter.bytes();
+            letter.delivery().run(() -> release(bytes));
             if (System.nanoTime() - startNs > TURN_NS) {
                 receiverThread.execute(this::takeTurn);
                 return;

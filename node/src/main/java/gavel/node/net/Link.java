@@ -1,13 +1,17 @@
 package gavel.node.net;
 
 import gavel.core.Peer;
+import gavel.core.message.Message;
 import gavel.wire.MalformedException;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -38,10 +42,16 @@ final class Link {
     /**
      * Where a link's news goes.
      *
+     * @param scale says how much heap a frame would take once decoded, and refuses one that would take too much
      * @param decoder turns a frame into its delivery
      * @param renewed told of a new connection or of dropped frames, at most once between two checks
      */
-    record Receiver(Inbox inbox, Function<byte[], Runnable> decoder, Runnable renewed) {}
+    record Receiver(
+            Inbox inbox,
+            HeavyFrames heavy,
+            ToIntFunction<ByteBuffer> scale,
+            Function<ByteBuffer, Inbox.Delivery> decoder,
+            Runnable renewed) {}
 
     private final Logger log;
     private final Peer peer;
@@ -52,6 +62,7 @@ final class Link {
     private final Outbox outbox;
     private final Redialler redialler;
     private final AtomicBoolean flushDue = new AtomicBoolean();
+    private final AtomicBoolean sentMalformed = new AtomicBoolean();
 
     /** At most two, the newest last. */
     private final List<Connection> connections = new ArrayList<>();
@@ -62,7 +73,6 @@ final class Link {
     private long checksSinceFrame;
     private boolean renewalDue;
     private boolean renewedSinceCheck;
-    private boolean sentMalformed;
 
     Link(Peer peer, boolean bulk, Sockets sockets, Traffic traffic, Receiver receiver) {
         this.log = sockets.site().log(Link.class);
@@ -85,6 +95,15 @@ final class Link {
 
     LinkThread thread() {
         return thread;
+    }
+
+    /** A long frame would keep votes waiting, so it goes with the bulk. */
+    static int longestFrame(boolean bulk) {
+        return bulk ? Message.MAX_BYTES : HeavyFrames.LIGHT_BYTES;
+    }
+
+    int longestFrame() {
+        return longestFrame(bulk);
     }
 
     Inbox inbox() {
@@ -190,26 +209,41 @@ final class Link {
         }
     }
 
-    /** Takes a whole frame, for which the inbox has room. */
-    void received(long number, byte[] frame) {
+    /** Takes and releases a whole frame, for which the inbox has room. */
+    void received(long number, ByteBuf frame) {
         long behind = expectedNumber - number;
         if (behind > 0 && behind < REPEAT_WINDOW) {
-            inbox().release(frame.length);
+            discard(frame);
             return;
         }
         expectedNumber = number + 1;
-        traffic.receivedBytes.add(frame.length);
+        int length = frame.readableBytes();
+        traffic.receivedBytes.add(length);
+        int bytes;
         try {
-            inbox().add(frame.length, receiver.decoder().apply(frame));
+            bytes = Math.max(length, receiver.scale().applyAsInt(frame.nioBuffer()));
         } catch (RuntimeException e) {
-            inbox().release(frame.length);
-            traffic.malformed.increment();
-            if (!sentMalformed) {
-                sentMalformed = true;
-                String kind = e instanceof MalformedException ? "malformed" : "undecodable";
-                log.warn("validator {} sent a {} message; any more are only counted", peer, kind);
-            }
+            discard(frame);
+            countMalformed(e);
+            return;
         }
+        if (bytes <= HeavyFrames.LIGHT_BYTES) {
+            inbox().grow(length, bytes);
+            inbox().add(bytes, decode(frame));
+            return;
+        }
+        // It fills the inbox, so that no later frame overtakes it.
+        int filling = Math.max(bytes, Inbox.MAX_BYTES);
+        inbox().grow(length, filling);
+        receiver.heavy().add(next -> {
+            Inbox.Delivery delivery = decode(frame);
+            inbox().add(
+                            filling,
+                            done -> delivery.run(() -> {
+                                done.run();
+                                next.run();
+                            }));
+        });
     }
 
     Optional<String> problem() {
@@ -218,6 +252,30 @@ final class Link {
 
     long queuedBytes() {
         return outbox.bytes();
+    }
+
+    private Inbox.Delivery decode(ByteBuf frame) {
+        try {
+            return receiver.decoder().apply(frame.nioBuffer());
+        } catch (RuntimeException e) {
+            countMalformed(e);
+            return Runnable::run;
+        } finally {
+            frame.release();
+        }
+    }
+
+    private void discard(ByteBuf frame) {
+        inbox().release(frame.readableBytes());
+        frame.release();
+    }
+
+    private void countMalformed(RuntimeException cause) {
+        traffic.malformed.increment();
+        if (!sentMalformed.getAndSet(true)) {
+            String kind = cause instanceof MalformedException ? "malformed" : "undecodable";
+            log.warn("validator {} sent a {} message; any more are only counted", peer, kind);
+        }
     }
 
     private boolean isNewest(Connection connection) {

@@ -2,8 +2,10 @@ package gavel.node.net;
 
 import gavel.core.Peer;
 import gavel.core.message.Message;
+import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends messages of one type between a roster's processes. There are two links to each peer, one of them for bulk, and
@@ -33,6 +36,22 @@ public final class Network<M> implements AutoCloseable {
 
     private record Source(int validator, boolean bulk) {}
 
+    /** A message that the receiver has been given, and how many have it in hand. */
+    private static final class Handling {
+        private final Runnable done;
+        private int holders = 1;
+
+        Handling(Runnable done) {
+            this.done = done;
+        }
+
+        void letGo() {
+            if (--holders == 0) {
+                done.run();
+            }
+        }
+    }
+
     private final Class<M> type;
     private final Site site;
     private final Executor receiverThread;
@@ -41,9 +60,11 @@ public final class Network<M> implements AutoCloseable {
     private final Consumer<Peer> renewed;
     private final Traffic traffic = new Traffic();
     private final Sockets sockets;
+    private final HeavyFrames heavy;
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Source, Inbox> inboxes = new ConcurrentHashMap<>();
     private final Queue<Link> unflushed = new ConcurrentLinkedQueue<>();
+    private @Nullable Handling handling;
 
     /** The receiver runs on {@code receiverThread}, which the peers get in turns. */
     public Network(Class<M> type, Site site, Executor receiverThread, BiConsumer<Peer, M> receiver) {
@@ -63,6 +84,7 @@ public final class Network<M> implements AutoCloseable {
         this.receiver = receiver;
         this.renewed = renewed;
         this.sockets = new Sockets(site, this::link);
+        this.heavy = new HeavyFrames(sockets.thread(true));
         for (LinkThread thread : sockets.threads()) {
             thread.repeat(
                     Link.CHECK_EVERY,
@@ -90,7 +112,7 @@ public final class Network<M> implements AutoCloseable {
                 site.log(Network.class).error("A message of {} bytes for {} is too long to send.", frame.length, peer);
                 continue;
             }
-            Link link = link(peer, bulk);
+            Link link = link(peer, bulk || frame.length > Link.longestFrame(false));
             if (link.offer(frame)) {
                 unflushed.add(link);
             }
@@ -107,6 +129,19 @@ public final class Network<M> implements AutoCloseable {
             due.computeIfAbsent(link.thread(), _ -> new ArrayList<>()).add(link);
         }
         due.forEach((thread, own) -> thread.execute(() -> own.forEach(Link::flush)));
+    }
+
+    /**
+     * Keeps the message that the receiver is handling, if any, charged to its sender until the result is run. Both are for
+     * the receiver's thread. Whatever puts a message in a queue must call it, or a liar could fill the heap through that queue.
+     */
+    public Runnable holdMessage() {
+        Handling held = handling;
+        if (held == null) {
+            return () -> {};
+        }
+        held.holders++;
+        return held::letGo;
     }
 
     /** Why there is no connection to a peer, if there is none and that is known. */
@@ -134,19 +169,39 @@ public final class Network<M> implements AutoCloseable {
                     new Source(peer.validator(), bulk), _ -> new Inbox(bulk ? bulkTurns : receiverThread));
             Runnable onRenewal = bulk ? () -> {} : () -> receiverThread.execute(() -> renewed.accept(peer));
             return new Link(
-                    peer, bulk, sockets, traffic, new Link.Receiver(inbox, frame -> delivery(peer, frame), onRenewal));
+                    peer,
+                    bulk,
+                    sockets,
+                    traffic,
+                    new Link.Receiver(inbox, heavy, this::weigh, frame -> delivery(peer, frame), onRenewal));
         });
     }
 
-    private Runnable delivery(Peer from, byte[] frame) {
+    private int weigh(ByteBuffer frame) {
+        long bytes = Wire.decodedBytes(type, frame);
+        if (bytes > HeavyFrames.mostDecodedBytes(site.roster().threshold())) {
+            throw new MalformedException("a message that would take " + bytes + " bytes");
+        }
+        return (int) bytes;
+    }
+
+    private Inbox.Delivery delivery(Peer from, ByteBuffer frame) {
         M message = Wire.decode(type, frame);
         long staleNs = System.nanoTime() + STALE_AFTER.toNanos();
-        return () -> {
-            if (System.nanoTime() - staleNs > 0 && message instanceof Message it && it.perishable()) {
+        return done -> {
+            Handling begun = new Handling(done);
+            if (!(message instanceof Message it && it.perishable())) {
+                handling = begun;
+                receiver.accept(from, message);
+                handling = null;
+            } else if (System.nanoTime() - staleNs > 0) {
                 traffic.dropped.increment();
             } else {
+                // A tick is not held. The work that it sets off is on batches, which have their own room, and votes
+                // must not wait for it.
                 receiver.accept(from, message);
             }
+            begun.letGo();
         };
     }
 }
