@@ -228,6 +228,33 @@ class SmallHeapTest {
     }
 
     @Test
+    void soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots() {
+        Digest first = list(LIMIT / 8, Duration.ofHours(1));
+        Digest second = list(LIMIT / 8, Duration.ofHours(1));
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        shrinkAllHeaps();
+        order(new Instruction.Cancel(first, "postponed"));
+        order(new Instruction.Cancel(second, "postponed"));
+        int most = LIMIT / 8 + Limits.freeLotsIn(HEAP_BYTES);
+
+        auctions.clear();
+        assertThat(offer(1, most + 1)).isEqualTo(NO_ROOM);
+        auctions.clear();
+        assertThat(offer(1, most)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(1, most)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @Test
+    void butNotOneWhoseRoomANewListingHasTaken() {
+        order(new Instruction.Cancel(list(2 * LIMIT / 3, Duration.ofHours(1)), "called off"));
+        shrinkAllHeaps();
+        assertThat(offer(1, 2 * LIMIT / 3)).isInstanceOf(Outcome.Listed.class);
+
+        auctions.clear();
+        assertThat(offer(1, 2 * LIMIT / 3)).isEqualTo(NO_ROOM);
+    }
+
+    @Test
     void noBidsKeepOutASmallListing() {
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();

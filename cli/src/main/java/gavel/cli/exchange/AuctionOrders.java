@@ -184,6 +184,9 @@ final class AuctionOrders {
                                             + " every bid and close sooner, add --earlier")
                                     .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())));
                 }
+                AddedLots.objection(client, all, old, listing.lots().size()).ifPresent(why -> {
+                    throw refusal(client, why);
+                });
                 if (cancel(client, old, reason)) {
                     note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
                 } else if (fromNow) {

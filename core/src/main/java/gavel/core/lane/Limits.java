@@ -50,6 +50,8 @@ public final class Limits {
     /** A bid takes 620 bytes, a replacement up to 690, a batch or a lot less, and the tally and the collector the rest. */
     private static final int HEAP_BYTES_PER_ENTRY = 750;
 
+    private static final int LIVE_BYTES_PER_ENTRY = 700;
+
     /** For the accounts and for work in progress, of which a small heap has less. */
     private static final long WORKING_HEAP_BYTES = 200 << 20;
 
@@ -74,7 +76,17 @@ public final class Limits {
 
     /** The lots that take none of those entries' room. In a full heap that is the largest auction, or 28 standard ones. */
     public static int freeLotsIn(long heapBytes) {
-        return entriesIn(heapBytes) / 64;
+        return freeLotsBeside(entriesIn(heapBytes));
+    }
+
+    /** The same for a heap with this limit. A postponement may add as many. */
+    public static int freeLotsBeside(int entries) {
+        return entries / 64;
+    }
+
+    /** What so many entries take before their tally. */
+    public static long heapBytesOf(int entries) {
+        return (long) LIVE_BYTES_PER_ENTRY * entries;
     }
 
     /** How many more the heap holds at a pinch. A full one has this for any one owner's lanes, if there are 13 or more. */

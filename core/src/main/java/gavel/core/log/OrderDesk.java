@@ -2,6 +2,7 @@ package gavel.core.log;
 
 import gavel.core.Host;
 import gavel.core.Self;
+import gavel.core.lane.Limits;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes the exchange's orders from the API, and answers each once the log has decided it. */
@@ -124,16 +126,29 @@ final class OrderDesk {
                 : Optional.of(fitsHere ? Refusal.BUSY : Refusal.NO_ROOM);
     }
 
-    /** Whether it only takes the place of the auction that has just been cancelled. A refusal would leave that with no successor. */
+    /**
+     * Whether it takes the place of a cancelled auction, whose room no new listing has taken since. A refusal would leave that
+     * with no successor. A full heap lets it add more lots than an auction can have.
+     */
     private boolean postpones(Listing listing) {
-        if (ledger.endedCount() == 0) {
-            return false;
-        }
-        Ended last = ledger.ended(ledger.endedCount() - 1);
-        return last.cancelled().isPresent()
-                && last.name().equals(listing.name())
-                && last.lots() >= listing.lots().size()
-                && ledger.unsettled().stream().allMatch(auction -> auction.listedAt() < last.endedAt());
+        int added = Limits.freeLotsIn(self.host().heapBytes());
+        return cancelledNamesake(listing)
+                .filter(old -> listing.lots().size() <= old.lots() + added)
+                .filter(old -> ledger.unsettled().stream()
+                        .allMatch(other -> other.listedAt() < old.endedAt()
+                                || cancelledNamesake(other.listing())
+                                        .filter(its -> its.listedAt() < old.endedAt())
+                                        .isPresent()))
+                .isPresent();
+    }
+
+    /** The last auction of this name that has ended, if it was cancelled. */
+    private Optional<Ended> cancelledNamesake(Listing listing) {
+        return IntStream.iterate(ledger.endedCount() - 1, at -> at >= 0, at -> at - 1)
+                .mapToObj(ledger::ended)
+                .filter(ended -> ended.name().equals(listing.name()))
+                .findFirst()
+                .filter(ended -> ended.cancelled().isPresent());
     }
 
     /** It waits for the sync, so that whoever is answered also finds the block in the archive. */

@@ -22,7 +22,11 @@ class TickInboxTest {
     void aPeersWaitingTicksHoldOnlySoMuchAndTakeNoOtherPeersRoom() {
         Batch own = first(LANE, Entries.NONE);
         LaneMessage.Tick padding = new LaneMessage.Tick(
-                AUCTION, 0, Optional.empty(), Collections.nCopies(1_000, votes(2, first(new LaneId(4, 1), Entries.NONE), 1)), Optional.empty());
+                AUCTION,
+                0,
+                Optional.empty(),
+                Collections.nCopies(1_000, votes(2, first(new LaneId(4, 1), Entries.NONE), 1)),
+                Optional.empty());
         bench.lanes.onMessage(2, padding);
         bench.lanes.onMessage(2, padding);
         bench.lanes.onMessage(2, new LaneMessage.Tick(AUCTION, 0, Optional.of(own), padding.votes(), Optional.empty()));

@@ -1,0 +1,44 @@
+package gavel.cli.exchange;
+
+import gavel.client.Client;
+import gavel.core.lane.Limits;
+import gavel.node.watch.Capacity;
+import gavel.node.watch.Probe;
+import gavel.protocol.api.AuctionInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/** How many lots a postponement can add and be sure to be listed, whatever bids come between its two orders. */
+final class AddedLots {
+    private AddedLots() {}
+
+    /** Why this auction should not be cancelled for a listing of so many lots, if it should not. */
+    static Optional<String> objection(Client client, List<AuctionInfo> all, AuctionInfo old, int lots) {
+        if (old.hasEnded() || lots <= old.lots()) {
+            return Optional.empty();
+        }
+        OptionalInt leastEntries = Probe.shard(client.cluster(), 0).stream()
+                .flatMap(probe -> probe instanceof Probe.Answered it ? it.health().capacity().stream() : Stream.empty())
+                .mapToInt(Capacity::entries)
+                .min();
+        boolean isAlone = all.stream()
+                .allMatch(auction -> auction.hasEnded() || auction.id().equals(old.id()));
+        return leastEntries.isEmpty()
+                ? Optional.empty()
+                : objection(leastEntries.getAsInt(), isAlone, old.lots(), lots);
+    }
+
+    /** @param entries the limit of the smallest heap */
+    static Optional<String> objection(int entries, boolean isAlone, int lotsBefore, int lots) {
+        int most =
+                Math.max(lotsBefore + Limits.freeLotsBeside(entries), isAlone ? entries / Limits.ENTRIES_PER_LOT : 0);
+        return lots <= most
+                ? Optional.empty()
+                : Optional.of(
+                        ("nothing was changed: the smallest validator's heap is sure to hold %,d lots for this auction, and the file"
+                                        + " has %,d. Postpone it with fewer, and list the others as an auction of their own")
+                                .formatted(most, lots));
+    }
+}
