@@ -28,6 +28,7 @@ public final class Caller {
     private final Channel channel;
     private final Object address;
     private final ConnectionTable<Caller> table;
+    private final ConnectionTable<Caller> httpTable;
     private volatile EventLoop loop;
     /** What waits for the end of a move. */
     private @Nullable List<Runnable> postponed;
@@ -36,10 +37,11 @@ public final class Caller {
     private volatile Optional<VerifyingKey> provedKey = Optional.empty();
     private volatile boolean hadReceipt;
 
-    Caller(Channel channel, EventLoop loop, ConnectionTable<Caller> table) {
+    Caller(Channel channel, EventLoop loop, ConnectionTable<Caller> table, ConnectionTable<Caller> httpTable) {
         this.channel = channel;
         this.address = network(((InetSocketAddress) channel.remoteAddress()).getAddress());
         this.table = table;
+        this.httpTable = httpTable;
         this.loop = loop;
     }
 
@@ -80,6 +82,7 @@ public final class Caller {
     public void proved(VerifyingKey key) {
         provedKey = Optional.of(key);
         table.proved(this, key);
+        httpTable.proved(this, key);
     }
 
     /** Whether a receipt would tell anything new of it. */
@@ -95,6 +98,7 @@ public final class Caller {
     public void gotReceipt(VerifyingKey bidder) {
         hadReceipt = true;
         table.gotReceipt(this, bidder);
+        httpTable.gotReceipt(this, bidder);
     }
 
     /** A flood asks again as soon as it is refused, so a stranger is not listened to for a moment after each refusal. */

@@ -49,6 +49,10 @@ final class ConnectionAcceptor implements AutoCloseable {
     private record Ends(SocketAddress remote, SocketAddress local) {}
 
     private final ConnectionTable<Caller> table;
+
+    /** Those that speak HTTP keep more in the heap, so they also need one of these fewer places. */
+    private final ConnectionTable<Caller> httpTable;
+
     private final Quota heldBytes;
     private final SocketWatcher watcher;
     private final SslContext tls;
@@ -60,8 +64,9 @@ final class ConnectionAcceptor implements AutoCloseable {
     private final Map<EventLoop, StrangerGate.Turns> httpTurns = new ConcurrentHashMap<>();
 
     /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
-    ConnectionAcceptor(Site site, long maxConnections, Quota heldBytes, Function<Caller, ChannelHandler> framed) {
-        this.table = new ConnectionTable<>(maxConnections, Caller::address);
+    ConnectionAcceptor(Site site, HttpsServer.Bounds bounds, Quota heldBytes, Function<Caller, ChannelHandler> framed) {
+        this.table = new ConnectionTable<>(bounds.connections(), Caller::address);
+        this.httpTable = new ConnectionTable<>(bounds.httpConnections(), Caller::address);
         this.heldBytes = heldBytes;
         this.watcher = site.watcher();
         this.framed = framed;
@@ -91,7 +96,7 @@ final class ConnectionAcceptor implements AutoCloseable {
                 Channel channel = (Channel) accepted;
                 channel.config().setOptions(http.childOptions());
                 channel.config().setRecvByteBufAllocator(READS);
-                Caller caller = new Caller(channel, loop, table);
+                Caller caller = new Caller(channel, loop, table, httpTable);
                 SslHandler handler = tls.newHandler(channel.alloc());
                 var _ = loop.register(channel);
                 watcher.opened(channel, Optional.empty());
@@ -103,6 +108,11 @@ final class ConnectionAcceptor implements AutoCloseable {
                 enter(caller);
             }
         };
+    }
+
+    void resize(HttpsServer.Bounds bounds) {
+        httpTable.resize(bounds.httpConnections()).forEach(Caller::drop);
+        table.resize(bounds.connections()).forEach(Caller::drop);
     }
 
     int connections() {
@@ -146,11 +156,16 @@ final class ConnectionAcceptor implements AutoCloseable {
             ready.run();
             return;
         }
+        httpTable.accepted(caller).ifPresent(Caller::drop);
+        httpTable.shookHands(caller);
         Ends ends = new Ends(
                 SocketAddress.inetSocketAddress((InetSocketAddress) channel.remoteAddress()),
                 SocketAddress.inetSocketAddress((InetSocketAddress) channel.localAddress()));
         httpCallers.put(ends, caller);
-        var _ = channel.closeFuture().addListener(_ -> httpCallers.remove(ends, caller));
+        var _ = channel.closeFuture().addListener(_ -> {
+            httpCallers.remove(ends, caller);
+            httpTable.remove(caller);
+        });
         EventLoop loop = http.childGroup().next();
         caller.execute(() -> caller.moveTo(loop, () -> {
             // A tick answers many requests at once, and those of one connection then share a system call.

@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -22,13 +23,13 @@ final class ConnectionTable<C> {
     /** This part is always left to strangers, so that a newcomer lasts long enough to become known. */
     static final int PARTS_FOR_STRANGERS = 4;
 
-    private final long most;
     private final Function<C, Object> address;
     private final Groups<C> handshaking = new Groups<>();
     private final Groups<C> strangers = new Groups<>();
     private final Groups<C> receipted = new Groups<>();
     private final Groups<C> proved = new Groups<>();
     private final List<Groups<C>> all = List.of(handshaking, strangers, receipted, proved);
+    private long most;
 
     ConnectionTable(long most, Function<C, Object> address) {
         this.most = most;
@@ -49,12 +50,21 @@ final class ConnectionTable<C> {
 
     /** Returns the connection that must be closed to make room, if one must. */
     synchronized Optional<C> accepted(C newcomer) {
-        Optional<C> displaced = Optional.empty();
-        if (size() >= most) {
-            boolean tooManyHandshakes = handshaking.size() > most / PARTS_FOR_HANDSHAKES || strangers.size() == 0;
-            displaced = Optional.of((tooManyHandshakes ? handshaking : strangers).removeOldestOfLargest());
-        }
+        Optional<C> displaced = size() >= most ? Optional.of(displace()) : Optional.empty();
         handshaking.add(address.apply(newcomer), newcomer);
+        return displaced;
+    }
+
+    /** Changes the number of places, and returns the connections that must be closed for that. */
+    synchronized List<C> resize(long newMost) {
+        most = newMost;
+        while (hasTooManyKnown()) {
+            demoteOne();
+        }
+        List<C> displaced = new ArrayList<>();
+        while (size() > most) {
+            displaced.add(displace());
+        }
         return displaced;
     }
 
@@ -84,9 +94,22 @@ final class ConnectionTable<C> {
     private void addKnown(Groups<C> groups, Object account, C connection) {
         if (groups.add(account, connection) > MOST_PER_ACCOUNT) {
             addStranger(groups.removeOldestOf(account));
-        } else if (known() > most - Math.ceilDiv(most, PARTS_FOR_STRANGERS)) {
-            addStranger((receipted.size() > 0 ? receipted : proved).removeOldestOfLargest());
+        } else if (hasTooManyKnown()) {
+            demoteOne();
         }
+    }
+
+    private boolean hasTooManyKnown() {
+        return known() > most - Math.ceilDiv(most, PARTS_FOR_STRANGERS);
+    }
+
+    private void demoteOne() {
+        addStranger((receipted.size() > 0 ? receipted : proved).removeOldestOfLargest());
+    }
+
+    private C displace() {
+        boolean tooManyHandshakes = handshaking.size() > most / PARTS_FOR_HANDSHAKES || strangers.size() == 0;
+        return (tooManyHandshakes ? handshaking : strangers).removeOldestOfLargest();
     }
 
     private void addStranger(C connection) {

@@ -6,12 +6,16 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the decoder of HTTP/1.1 a few lines at a time. A decoded line takes up to thirty times its bytes, and nothing is
@@ -34,6 +38,7 @@ final class DecoderFeed extends ChannelInboundHandlerAdapter {
     private final Queue<ByteBuf> unfed = new ArrayDeque<>(2);
     private long chargedBytes;
     private int sniffedBytes;
+    private @Nullable Http2Watch http2;
     private boolean isWatching;
     private boolean isFeeding;
 
@@ -86,9 +91,13 @@ final class DecoderFeed extends ChannelInboundHandlerAdapter {
     private boolean step(ChannelHandlerContext context, ByteBuf bytes) {
         ChannelHandlerContext encoder = context.pipeline().context(HttpResponseEncoder.class);
         int length = bytes.readableBytes();
-        if (encoder == null) {
-            length = sniffedBytes < PREFACE_BYTES ? Math.min(1, length) : length;
-            sniffedBytes = Math.min(PREFACE_BYTES, sniffedBytes + length);
+        if (encoder == null && sniffedBytes < PREFACE_BYTES) {
+            length = Math.min(1, length);
+            sniffedBytes += length;
+        } else if (encoder == null) {
+            if (!http2(context).allows(bytes)) {
+                return false;
+            }
         } else if (lines > MOST_LINES) {
             Tls.drop(caller.channel());
             return false;
@@ -100,6 +109,16 @@ final class DecoderFeed extends ChannelInboundHandlerAdapter {
         }
         context.fireChannelRead(bytes.readRetainedSlice(length));
         return true;
+    }
+
+    private Http2Watch http2(ChannelHandlerContext context) {
+        if (http2 == null) {
+            http2 = new Http2Watch(
+                    caller,
+                    heldBytes,
+                    context.pipeline().get(Http2ConnectionHandler.class).connection());
+        }
+        return http2;
     }
 
     /** Returns how many bytes the next step's lines have. */
@@ -130,6 +149,11 @@ final class DecoderFeed extends ChannelInboundHandlerAdapter {
             @Override
             public void channelRead(ChannelHandlerContext context, Object decoded) {
                 lines = 0;
+                if (decoded instanceof HttpRequest request) {
+                    // Vert.x takes the connection for one without TLS, and would let it change to an HTTP/2 that
+                    // nothing watches.
+                    request.headers().remove(HttpHeaderNames.UPGRADE);
+                }
                 unanswered += decoded instanceof LastHttpContent ? 1 : 0;
                 context.fireChannelRead(decoded);
             }

@@ -30,6 +30,7 @@ final class FramedConnection extends ByteToMessageDecoder {
     private final Caller caller;
     private final Consumer<Incoming> routes;
     private final Quota heldBytes;
+    private final Peak peak;
     private final ReplyQueue replies;
     private final Set<Charge> unanswered = new HashSet<>(2);
     private @Nullable EventLoopGroup knownLoops;
@@ -43,6 +44,7 @@ final class FramedConnection extends ByteToMessageDecoder {
         this.caller = caller;
         this.routes = routes;
         this.heldBytes = heldBytes;
+        this.peak = new Peak(caller, heldBytes);
         this.replies = new ReplyQueue(caller, heldBytes, this::moveIfKnown);
         this.knownLoops = knownLoops;
     }
@@ -94,6 +96,7 @@ final class FramedConnection extends ByteToMessageDecoder {
         }
         Request request = new Request(head);
         unanswered.add(request.charge);
+        peak.reach(unanswered.size());
         arriving = request;
         bytesToCome = Math.max(0, head.bodyBytes());
         if (head.path().equals(Frames.PING)) {

@@ -15,9 +15,11 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The API's port: frames, HTTP/2 and HTTP/1.1 over TLS, on event loops that the peers' traffic does not share. */
@@ -36,7 +38,16 @@ public final class HttpsServer implements AutoCloseable {
     /** Kept for the store and the peers, which must go on working however many clients come. */
     private static final int RESERVED_FILES = 1_500;
 
+    /** An idle one that speaks frames takes under a third of this. */
     private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
+    /** So does one of HTTP, with unfinished headers or a full table of HPACK. */
+    private static final int HEAP_BYTES_PER_HTTP_CONNECTION = 96 << 10;
+
+    /** However much bids take, clients have this part of the heap. A full shard leaves a little more. */
+    private static final int HEAP_PARTS_FOR_CLIENTS = 8;
+
+    private static final Duration BETWEEN_RESIZES = Duration.ofMillis(250);
     /** An unfinished request holds its headers, and 4 KiB of body that no route has a budget for. */
     private static final int HEAP_BYTES_PER_UNFINISHED = 64 << 10;
 
@@ -50,7 +61,21 @@ public final class HttpsServer implements AutoCloseable {
      * @param unfinished requests that were begun and not sent to their end, even if they have been refused
      * @param heldBytes requests that wait for their replies, and replies that wait for their clients to read
      */
-    record Bounds(long connections, long unfinished, long heldBytes) {}
+    record Bounds(long connections, long httpConnections, long unfinished, long heldBytes) {
+        Bounds(long connections, long unfinished, long heldBytes) {
+            this(connections, connections, unfinished, heldBytes);
+        }
+
+        /** @param takenBytes what the auctions in memory take of the heap */
+        static Bounds beside(long takenBytes, long heapBytes) {
+            long freeBytes = Math.max(heapBytes - takenBytes, heapBytes / HEAP_PARTS_FOR_CLIENTS);
+            return new Bounds(
+                    Math.min(mostFiles(), freeBytes / HEAP_BYTES_PER_CONNECTION),
+                    freeBytes / HEAP_BYTES_PER_HTTP_CONNECTION,
+                    Math.max(Frames.MOST_UNANSWERED, freeBytes / HEAP_BYTES_PER_UNFINISHED),
+                    Math.max(LEAST_HELD_BYTES, freeBytes / HEAP_PARTS_PER_HELD));
+        }
+    }
 
     private final Site site;
     private final Quota unfinished;
@@ -65,19 +90,14 @@ public final class HttpsServer implements AutoCloseable {
     private volatile Consumer<Incoming> framedRoutes = _ -> {};
 
     public HttpsServer(Site site) {
-        this(
-                site,
-                new Bounds(
-                        maxConnections(),
-                        Math.max(Frames.MOST_UNANSWERED, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_UNFINISHED),
-                        Math.max(LEAST_HELD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS_PER_HELD)));
+        this(site, Bounds.beside(0, Runtime.getRuntime().maxMemory()));
     }
 
     HttpsServer(Site site, Bounds bounds) {
         this.site = site;
         this.unfinished = new Quota(bounds.unfinished());
         this.heldBytes = new Quota(bounds.heldBytes());
-        this.acceptor = new ConnectionAcceptor(site, bounds.connections(), heldBytes, this::framed);
+        this.acceptor = new ConnectionAcceptor(site, bounds, heldBytes, this::framed);
         this.transport = new ListeningTransport(acceptor::listener);
         this.knownLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());
@@ -122,6 +142,20 @@ public final class HttpsServer implements AutoCloseable {
         }
     }
 
+    /** From now on clients get only what the auctions in memory leave of the heap. {@code takenBytes} is for any thread. */
+    public void giveWayTo(LongSupplier takenBytes) {
+        vertx.setPeriodic(
+                BETWEEN_RESIZES.toMillis(),
+                _ -> resize(Bounds.beside(
+                        takenBytes.getAsLong(), Runtime.getRuntime().maxMemory())));
+    }
+
+    void resize(Bounds bounds) {
+        acceptor.resize(bounds);
+        unfinished.resize(bounds.unfinished());
+        heldBytes.resize(bounds.heldBytes());
+    }
+
     public int connections() {
         return acceptor.connections();
     }
@@ -164,12 +198,10 @@ public final class HttpsServer implements AutoCloseable {
                         .setInitialWindowSize(STREAM_WINDOW_BYTES));
     }
 
-    private static long maxConnections() {
+    private static long mostFiles() {
         long files = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
-        return Math.min(
-                Math.max(files / 2, files - RESERVED_FILES),
-                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+        return Math.max(files / 2, files - RESERVED_FILES);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Bounds something that clients make the server hold, and that their protocols limit only for each connection. Past the bound the
@@ -29,8 +30,8 @@ final class Quota {
         }
     }
 
-    private final long most;
     private final Map<Caller, Holding> held = new HashMap<>();
+    private long most;
     private long total;
 
     Quota(long most) {
@@ -49,19 +50,33 @@ final class Quota {
         add(caller, amount).ifPresent(Caller::drop);
     }
 
+    /** Changes the bound, and closes connections until it holds. */
+    void resize(long newMost) {
+        synchronized (this) {
+            most = newMost;
+        }
+        Stream.generate(this::displace)
+                .takeWhile(Optional::isPresent)
+                .forEach(it -> it.orElseThrow().drop());
+    }
+
     synchronized void forget(Caller caller) {
         Holding holding = held.remove(caller);
         total -= holding == null ? 0 : holding.amount();
     }
 
-    /** Returns the connection that must go to make room, if one must. */
     private synchronized Optional<Caller> add(Caller caller, long amount) {
-        long nowNs = System.nanoTime();
-        held.merge(caller, new Holding(amount, nowNs), (before, _) -> before.plus(amount));
+        held.merge(caller, new Holding(amount, System.nanoTime()), (before, _) -> before.plus(amount));
         total += amount;
+        return displace();
+    }
+
+    /** Returns the connection that must go to make room, if one must. */
+    private synchronized Optional<Caller> displace() {
         if (total <= most) {
             return Optional.empty();
         }
+        long nowNs = System.nanoTime();
         List<Map.Entry<Caller, Holding>> strangers = held.entrySet().stream()
                 .filter(entry -> entry.getKey().isStranger())
                 .toList();

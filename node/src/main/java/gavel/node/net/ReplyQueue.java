@@ -25,6 +25,7 @@ final class ReplyQueue {
     private final Quota unreadBytes;
     private final Runnable onDrained;
     private final Queue<Reply> replies = new ArrayDeque<>(1);
+    private final Peak peak;
     private long unsentBytes;
     private long heldBytes;
     private long countedBytes;
@@ -35,6 +36,7 @@ final class ReplyQueue {
         this.caller = caller;
         this.unreadBytes = unreadBytes;
         this.onDrained = onDrained;
+        this.peak = new Peak(caller, unreadBytes);
         caller.channel().config().setWriteBufferWaterMark(ONE_SLICE);
     }
 
@@ -42,6 +44,7 @@ final class ReplyQueue {
     void add(byte[] head, byte[] body, int ownBytes) {
         if (caller.isOpen()) {
             replies.add(new Reply(ByteBuffer.wrap(head), ByteBuffer.wrap(body), OVERHEAD_BYTES + ownBytes));
+            peak.reach(replies.size());
             unsentBytes += head.length + body.length;
             heldBytes += OVERHEAD_BYTES + ownBytes;
             writeSoon();
