@@ -45,6 +45,12 @@ final class HeapBudget {
         return Limits.freeLotsIn(self.host().heapBytes()) + Math.max(0, limit() - 2 * taken) / Limits.ENTRIES_PER_LOT;
     }
 
+    /** A small heap holds no more than its limit and its slack, whatever its peers have certified. */
+    long takenBytes() {
+        return Limits.heapBytesOf(
+                Math.min(limit() - left(), limit() + Limits.slackIn(self.host().heapBytes())));
+    }
+
     private int leftByBatches() {
         return limit()
                 - runs.stream().mapToInt(run -> run.lanes().certifiedWeight()).sum();

@@ -158,6 +158,11 @@ public final class Validator {
         return heap.isOutgrown();
     }
 
+    /** What the auctions in memory take of the heap, in bytes. */
+    public long takenBytes() {
+        return heap.takenBytes();
+    }
+
     /** The validators of this shard whose votes a bid can count on, as far as this process can tell. */
     public List<Integer> voting() {
         return self.liveness().living().stream()
@@ -358,6 +363,7 @@ public final class Validator {
                     : ledger.auction(auction).isEmpty()) {
                 runs.remove(auction);
                 run.stop();
+                refill.onRetired(run.lanes().certifiedWeight());
             }
         }
         refill.follow();

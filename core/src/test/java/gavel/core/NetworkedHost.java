@@ -2,9 +2,11 @@ package gavel.core;
 
 import gavel.core.message.Message;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,6 +14,9 @@ import java.util.function.Supplier;
 /** One boot of a process that shares its {@link Agenda} with its peers. Its jobs take a random time. */
 public final class NetworkedHost extends VirtualHost {
     public int jobsRun;
+
+    /** Its timers and jobs, which keep in memory what they refer to. */
+    public final Set<Runnable> waiting = new HashSet<>();
 
     private final BiConsumer<Peer, Message> network;
     private int slowdown = 1;
@@ -61,7 +66,9 @@ public final class NetworkedHost extends VirtualHost {
 
     @Override
     public void after(Duration delay, Runnable action) {
+        waiting.add(action);
         agenda.after(delay, () -> {
+            waiting.remove(action);
             if (!crashed) {
                 action.run();
             }

@@ -2,6 +2,7 @@ package gavel.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.lane.Held;
 import gavel.core.lane.Limits;
 import gavel.core.lane.Sender;
 import gavel.core.message.LaneMessage;
@@ -20,12 +21,14 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -285,6 +288,38 @@ class SmallHeapTest {
         agenda.runFor(Duration.ofSeconds(40));
         assertThat(up.get(SMALL).results().published(first)).isPresent();
         assertThat(up.get(1).voting()).contains(SMALL);
+    }
+
+    @Test
+    void afterTheSettlementItReadsBackNoMoreThanFitsAndLetsGoOfOnePartBeforeItReadsTheNext() {
+        hosts.get(SMALL).heapBytes = Long.MAX_VALUE;
+        Digest auction = list(1, Duration.ofSeconds(10));
+        bid(auction, 2 * LIMIT);
+        stop();
+        start(SMALL, hosts.get(SMALL).disk, false);
+        // What it asks for then waits, as on a slow link.
+        heldBack = Optional.of(auction);
+        agenda.runUntil(
+                Duration.ofSeconds(10),
+                () -> up.get(1).results().published(auction).isPresent());
+
+        List<Held> before = List.of();
+        for (int step = 0; step < 200; step++) {
+            List<Held> now = Reachable.from(Held.class, up.get(SMALL), hosts.get(SMALL).waiting);
+            // What one event lets go of and what it reads are in the heap together.
+            Set<Held> both = Collections.newSetFromMap(new IdentityHashMap<>());
+            both.addAll(before);
+            both.addAll(now);
+            // Each lane's tip is read besides.
+            assertThat(both.stream().mapToInt(batch -> batch.entries().count()).sum())
+                    .isLessThanOrEqualTo(AT_A_PINCH + 3 * BIDS_IN_A_BATCH);
+            before = now;
+            agenda.runFor(Duration.ofMillis(10));
+        }
+        heldBack = Optional.empty();
+
+        assertThat(agenda.runUntil(Duration.ofSeconds(40), () -> Refill.isWhole(hosts.get(SMALL), auction)))
+                .isTrue();
     }
 
     private void shrinkAllHeaps() {

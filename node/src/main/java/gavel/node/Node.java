@@ -88,6 +88,7 @@ public final class Node implements AutoCloseable {
             Host host = wrap.apply(new ProcessHost(core, workers, network, store));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
+            server.giveWayTo(monitor::takenBytes);
             this.api = new Api(validator, core::arrive, monitor, requests);
             closers.push(api::close);
             core.execute(validator::start);

@@ -71,6 +71,9 @@ public final class Fetcher<K> {
         int misses;
         int timer;
 
+        /** A timer has only this, so that it keeps nothing of the fetcher's owner in memory once the search has ended. */
+        Runnable onDue = () -> {};
+
         Request(long nowNs) {
             this.dueNs = nowNs;
         }
@@ -192,6 +195,7 @@ public final class Fetcher<K> {
     public void drop(K key) {
         Request request = requests.remove(key);
         if (request != null) {
+            request.onDue = () -> {};
             request.offering.forEach(this::release);
         }
     }
@@ -304,14 +308,19 @@ public final class Fetcher<K> {
     /** Timers cannot be cancelled, so each replaces the one before by its number. */
     private void wakeWhenDue(K key, Request request) {
         int timer = ++request.timer;
-        host.after(Duration.ofNanos(request.dueNs - host.monotonicNs()), () -> {
-            if (timer != request.timer || !request.equals(requests.get(key))) {
+        request.onDue = () -> {
+            if (!request.equals(requests.get(key))) {
                 return;
             }
             if (host.monotonicNs() - request.dueNs < 0) {
                 wakeWhenDue(key, request);
             } else {
                 advance(key, request);
+            }
+        };
+        host.after(Duration.ofNanos(request.dueNs - host.monotonicNs()), () -> {
+            if (timer == request.timer) {
+                request.onDue.run();
             }
         });
     }

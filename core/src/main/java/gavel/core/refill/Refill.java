@@ -72,7 +72,7 @@ public final class Refill {
     private final ControlLog log;
     private final ResultCopier copier;
     private final Predicate<Digest> running;
-    private final IntSupplier entriesLeft;
+    private final RefillRoom room;
     private final HoleSearch holes;
 
     // Between them, these hold each settled auction once at most.
@@ -99,7 +99,7 @@ public final class Refill {
         this.log = log;
         this.copier = copier;
         this.running = running;
-        this.entriesLeft = entriesLeft;
+        this.room = new RefillRoom(self.host(), entriesLeft);
         this.holes = new HoleSearch(self, log, this::examineAgain);
         this.checked = CHECKED.get(self.store()).orElse(0);
         this.seen = checked;
@@ -113,6 +113,11 @@ public final class Refill {
     /** Whether nothing may be missing of the auctions that have left memory. */
     public boolean isIdle() {
         return turn == null && lacking.isEmpty() && copier.isIdle() && holes.isIdle();
+    }
+
+    /** An auction whose lanes had this weight has left memory. */
+    public void onRetired(int weight) {
+        room.letGo(weight);
     }
 
     /** Looks at the auctions that have settled or left memory since the last call. */
@@ -262,7 +267,7 @@ public final class Refill {
                                         self,
                                         share,
                                         auction,
-                                        entriesLeft,
+                                        room,
                                         () -> turn(auction.id()).ifPresent(this::awaitRows));
                             }
                         });

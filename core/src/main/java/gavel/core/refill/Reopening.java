@@ -3,7 +3,6 @@ package gavel.core.refill;
 import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.lane.Lanes;
-import gavel.core.lane.Limits;
 import gavel.core.lane.Rooms;
 import gavel.core.lane.SharedHeap;
 import gavel.core.message.LaneMessage;
@@ -14,7 +13,7 @@ import gavel.protocol.close.Cut;
 import gavel.protocol.ledger.Auction;
 import java.time.Duration;
 import java.util.OptionalInt;
-import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a settled auction again, as a process does that is late for it. That fetches, verifies and stores its batches,
@@ -49,9 +48,32 @@ final class Reopening {
                     .toList()));
         }
 
-        void stop() {
-            lanes.stop();
-            opening.stop();
+        boolean mustBeSplit() {
+            return opening.opened().isEmpty() && firstOwner < lastOwner && (!room.isFree() || isExhausted());
+        }
+
+        void tick() {
+            lanes.round();
+            // Batches come from the top of each lane down, so none is firm until nearly all are here.
+            int arrived = lanes.heldBatches(batches).size();
+            if (arrived > 0) {
+                batches += arrived;
+                onProgress();
+            }
+        }
+
+        void advance() {
+            opening.advance();
+            if (opening.opened().isPresent()) {
+                ownerAfter(lastOwner)
+                        .ifPresentOrElse(
+                                Reopening.this::goOnWith, () -> self.store().afterSync(onOpened));
+            }
+        }
+
+        @Override
+        public int mostToLoad() {
+            return room.mostToLoad();
         }
 
         @Override
@@ -61,7 +83,7 @@ final class Reopening {
 
         @Override
         public boolean isExhausted() {
-            return lanes.certifiedWeight() > entriesLeft.getAsInt() + slack();
+            return lanes.certifiedWeight() > room.most();
         }
 
         @Override
@@ -79,68 +101,74 @@ final class Reopening {
     private final KeyShare share;
     private final Auction auction;
     private final Cut cut;
-    private final IntSupplier entriesLeft;
+    private final RefillRoom room;
     private final Runnable onOpened;
-    private Part part;
+
+    /** None while the last is leaving memory. */
+    private @Nullable Part part;
+
+    /** Present once it goes one owner at a time. */
+    private OptionalInt nextOwner = OptionalInt.empty();
+
     private long fetchedNs;
     private boolean advanceDue;
     private boolean stopped;
 
     /**
      * @param auction as the log had it at the settlement
-     * @param entriesLeft what the auctions in memory leave of the heap
      * @param onOpened runs once the store has all of it, and may run again
      */
-    Reopening(Self self, KeyShare share, Auction auction, IntSupplier entriesLeft, Runnable onOpened) {
+    Reopening(Self self, KeyShare share, Auction auction, RefillRoom room, Runnable onOpened) {
         this.self = self;
         this.share = share;
         this.auction = auction;
         this.cut = auction.cut(self.shard()).orElseThrow();
-        this.entriesLeft = entriesLeft;
+        this.room = room;
         this.onOpened = onOpened;
         onProgress();
-        this.part = isHeapFree() ? new Part(1, self.cluster().size()) : new Part(firstOwner(), firstOwner());
     }
 
     void tick() {
-        if (part.opening.opened().isEmpty()
-                && part.firstOwner < part.lastOwner
-                && (!isHeapFree() || part.isExhausted())) {
-            takeOnly(firstOwner());
+        if (part != null && part.mustBeSplit()) {
+            goOnWith(firstOwner());
         }
-        part.lanes.round();
-        // Batches come from the top of each lane down, so none is firm until nearly all are here.
-        int arrived = part.lanes.heldBatches(part.batches).size();
-        if (arrived > 0) {
-            part.batches += arrived;
-            onProgress();
+        if (part != null) {
+            part.tick();
         }
         advance();
     }
 
     void onBatches(int sender, LaneMessage.Batches batches) {
-        part.lanes.onMessage(sender, batches);
+        if (part != null) {
+            part.lanes.onMessage(sender, batches);
+        }
     }
 
     void onMessage(Peer from, OpeningMessage message) {
-        part.opening.onMessage(from, message);
+        if (part != null) {
+            part.opening.onMessage(from, message);
+        }
     }
 
     /** How long it has lacked batches and got none. */
     long starvedNs() {
-        return part.lanes.firm().complete() ? 0 : self.host().monotonicNs() - fetchedNs;
+        return part == null || part.lanes.firm().complete() ? 0 : self.host().monotonicNs() - fetchedNs;
     }
 
     void stop() {
         stopped = true;
-        part.stop();
+        dropPart();
     }
 
     private void advance() {
-        part.opening.advance();
-        if (part.opening.opened().isPresent()) {
-            ownerAfter(part.lastOwner)
-                    .ifPresentOrElse(this::takeOnly, () -> self.store().afterSync(onOpened));
+        if (part != null) {
+            part.advance();
+        } else if (room.isClear()) {
+            onProgress();
+            int owner = nextOwner.orElse(firstOwner());
+            part = nextOwner.isEmpty() && room.isFree()
+                    ? new Part(1, self.cluster().size())
+                    : new Part(owner, owner);
         }
     }
 
@@ -156,10 +184,19 @@ final class Reopening {
         }
     }
 
-    private void takeOnly(int owner) {
-        part.stop();
-        onProgress();
-        part = new Part(owner, owner);
+    private void goOnWith(int owner) {
+        dropPart();
+        nextOwner = OptionalInt.of(owner);
+        advanceSoon();
+    }
+
+    private void dropPart() {
+        if (part != null) {
+            part.lanes.stop();
+            part.opening.stop();
+            room.letGo(part.lanes.certifiedWeight());
+            part = null;
+        }
     }
 
     private int firstOwner() {
@@ -172,14 +209,6 @@ final class Reopening {
                 .mapToInt(point -> point.lane().owner())
                 .filter(next -> next > owner)
                 .findFirst();
-    }
-
-    private boolean isHeapFree() {
-        return entriesLeft.getAsInt() + slack() >= Limits.entriesIn(self.host().heapBytes());
-    }
-
-    private int slack() {
-        return Limits.slackIn(self.host().heapBytes());
     }
 
     private void onProgress() {

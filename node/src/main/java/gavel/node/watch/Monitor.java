@@ -32,6 +32,7 @@ public final class Monitor {
     private volatile Health health;
     private volatile long lookedNs = System.nanoTime();
     private volatile long lateNs;
+    private volatile long takenBytes;
     private volatile long nextCloseNs = Long.MAX_VALUE;
     private volatile Warmth warmth = Warmth.SKIPPED;
     private Health logged;
@@ -58,6 +59,11 @@ public final class Monitor {
     /** Whether an unsettled auction closes this soon, or has closed. */
     public boolean closesWithin(Duration soon) {
         return nextCloseNs < ProcessHost.systemWallNs() + soon.toNanos();
+    }
+
+    /** What the auctions in memory take of the heap. */
+    public long takenBytes() {
+        return takenBytes;
     }
 
     Warmth warmth() {
@@ -114,6 +120,7 @@ public final class Monitor {
                 .mapToLong(auction -> auction.listing().closeNs())
                 .min()
                 .orElse(Long.MAX_VALUE);
+        takenBytes = validator.takenBytes();
         health = now;
         logged = now;
         if (now.active() && !before.active()) {
