@@ -5,13 +5,15 @@
 **How it showed.** The tester postponed two auctions in an outage, on small heaps that were half full. The first stayed cancelled, and its listing was answered `no_room`.
 The same followed from a file with one more lot than before.
 
-**Cause.** A listing passed for a postponement only if its namesake was the very last auction to end, and had at least as many lots.
+The opposite showed too. An auction of 50,000 lots was cancelled, today's bids took its room, and it was listed again unchecked. Up to three of four validators with 200 MiB died.
 
-**Fix.** The namesake is looked up by its name. Only a new listing since then, which may have taken its room, ends the exemption. The successor may add a 64th of the limit, which with full heaps is more
+**Cause.** A listing passed for a postponement only if its namesake was the very last auction to end, and had at least as many lots. What bids had taken since was not looked at.
+
+**Fix.** The namesake is looked up by its name. The exemption ends with a new listing, or once bids have taken a sixteenth of the limit. The successor may add a 64th of the limit, which with full heaps is more
 than any auction has. On smaller ones `postpone` asks for the heaps first, and refuses before it cancels anything.
 
-To ask how much room there is just then was rejected, since bids can take it between the two orders. The rule that was chosen depends only on what the exchange itself has listed.
+To ask how much room there is just then was rejected, since bids can take it between the two orders. To keep a cancelled auction's room for it would take from the exchange its one way to make room.
 
-**Cost.** A postponement can take that 64th of the room for withdrawals. With small heaps and other auctions open, `postpone` refuses some files that would have fitted.
+**Cost.** A postponement can take that 64th and that sixteenth of the room for withdrawals. If its command is repeated much later, beside a shard that has meanwhile become half full, it can still be answered `no_room`. With small heaps and other auctions open, `postpone` refuses some files that would have fitted.
 
-**Tests.** `SmallHeapTest.soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots`, `butNotOneWhoseRoomANewListingHasTaken` and `AddedLotsTest`.
+**Tests.** `SmallHeapTest.soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots`, the two cases after it, and `AddedLotsTest`.

@@ -3,7 +3,7 @@
 **Found by** the model that fixed [bug-unchecked-commands-by-number.md](bug-unchecked-commands-by-number.md), by reading.
 
 **How it showed.** A copy of the rehearsal got a liar that sends a list of 6.7 million items of 5 bytes once a second. Four validators with 256 MiB took a day of 30,000 bids.
-The three honest ones stopped hearing each other, 26,832 bids were missed and no result came. None ran out of memory at that size.
+The three honest ones stopped hearing each other, 26,832 bids were missed and no result came. With 200 MiB all three ran out of memory.
 
 **Cause.** The links counted a message by its length, and only until the core had been given it.
 

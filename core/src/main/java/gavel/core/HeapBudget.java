@@ -33,16 +33,16 @@ final class HeapBudget {
         return leftByBatches() - lotsWeight();
     }
 
-    /**
-     * How many lots the unsettled auctions may have together. Past the free ones they must leave room for a withdrawal of
-     * every entry that has been taken.
-     */
     int lotsThatFit() {
-        int taken = runs.stream()
+        return Limits.lotsThatFit(self.host().heapBytes(), entriesTaken());
+    }
+
+    /** By the auctions that are not settled. */
+    int entriesTaken() {
+        return runs.stream()
                 .filter(run -> !run.isSettled())
                 .mapToInt(run -> run.lanes().certifiedWeight())
                 .sum();
-        return Limits.freeLotsIn(self.host().heapBytes()) + Math.max(0, limit() - 2 * taken) / Limits.ENTRIES_PER_LOT;
     }
 
     /** A small heap holds no more than its limit and its slack, whatever its peers have certified. */

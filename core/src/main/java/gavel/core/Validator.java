@@ -83,7 +83,7 @@ public final class Validator {
         this.copier = new ResultCopier(self, results);
         this.otherShards = new OtherShards(self, results);
         this.heap = new HeapBudget(self, runs.values());
-        this.log = new ControlLog(self, heap::lotsThatFit, this::followLedger);
+        this.log = new ControlLog(self, heap::entriesTaken, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
         this.heldInquiry = new HeldInquiry(self, recovery);

@@ -258,6 +258,16 @@ class SmallHeapTest {
     }
 
     @Test
+    void norOneWhoseRoomBidsHaveTakenSinceItWasCancelled() {
+        order(new Instruction.Cancel(list(LIMIT / 2, Duration.ofHours(1)), "called off"));
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        shrinkAllHeaps();
+
+        auctions.clear();
+        assertThat(offer(1, LIMIT / 2)).isEqualTo(NO_ROOM);
+    }
+
+    @Test
     void noBidsKeepOutASmallListing() {
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();

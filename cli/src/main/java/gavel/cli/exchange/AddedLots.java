@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 
-/** How many lots a postponement can add and be sure to be listed, whatever bids come between its two orders. */
+/** How many lots a postponement can add and be sure to be listed. */
 final class AddedLots {
     private AddedLots() {}
 

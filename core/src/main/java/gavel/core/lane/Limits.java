@@ -79,7 +79,15 @@ public final class Limits {
         return freeLotsBeside(entriesIn(heapBytes));
     }
 
-    /** The same for a heap with this limit. A postponement may add as many. */
+    /**
+     * How many lots the unsettled auctions may have together. Past the free ones they must leave room for a withdrawal of
+     * every entry that has been taken.
+     */
+    public static int lotsThatFit(long heapBytes, int entriesTaken) {
+        return freeLotsIn(heapBytes) + Math.max(0, entriesIn(heapBytes) - 2 * entriesTaken) / ENTRIES_PER_LOT;
+    }
+
+    /** The free lots of a heap with this limit. A postponement may add as many. */
     public static int freeLotsBeside(int entries) {
         return entries / 64;
     }

@@ -46,10 +46,10 @@ public final class ControlLog {
     /**
      * Loads the ledger from the store, and from then on follows the log and serves its peers.
      *
-     * @param lotsThatFit how many lots this process has room for, in all unsettled auctions together
+     * @param entriesTaken what this process holds of the unsettled auctions, which decides whether a listing has room
      * @param onChange runs after each block, and after a jump to a snapshot
      */
-    public ControlLog(Self self, IntSupplier lotsThatFit, Runnable onChange) {
+    public ControlLog(Self self, IntSupplier entriesTaken, Runnable onChange) {
         this.self = self;
         this.onChange = onChange;
         this.archive = new LogArchive(self.store());
@@ -62,7 +62,7 @@ public final class ControlLog {
         this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints);
         this.cancellations = new Cancellations(self.store(), replica.ledger());
         this.pool = new Pool(self, replica.ledger(), this::leader, this::onPooled);
-        this.orders = new OrderDesk(self, replica.ledger(), archive, pool, lotsThatFit);
+        this.orders = new OrderDesk(self, replica.ledger(), archive, pool, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
                 ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, cancellations, this::apply))

@@ -16,6 +16,7 @@ import gavel.protocol.log.Commit;
 import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,22 +31,31 @@ final class OrderDesk {
     private static final int MAX_CHECKING = 32;
     private static final int MAX_CALLERS = 1024;
 
+    /** A postponement keeps its room while bids take this part of the limit. In a full heap that is 15 s of the rush. */
+    private static final int PARTS_BID_MEANWHILE = 16;
+
     private record Callers(Order order, List<Consumer<OrderReply>> replies) {}
 
     private final Self self;
     private final Ledger ledger;
     private final LogArchive archive;
     private final Pool pool;
-    private final IntSupplier lotsThatFit;
+    private final IntSupplier entriesTaken;
     private final PeerJobs checking;
     private final Map<Digest, Callers> waiting = new LinkedHashMap<>();
 
-    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool, IntSupplier lotsThatFit) {
+    /** By name, what the entries took when this boot saw an auction cancelled. */
+    private final Map<String, Integer> takenAtCancellation = new HashMap<>();
+
+    private int endedSeen;
+
+    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool, IntSupplier entriesTaken) {
         this.self = self;
         this.ledger = ledger;
         this.archive = archive;
         this.pool = pool;
-        this.lotsThatFit = lotsThatFit;
+        this.endedSeen = ledger.endedCount();
+        this.entriesTaken = entriesTaken;
         this.checking = new PeerJobs(self.host(), Host.Priority.NORMAL, MAX_CHECKING);
     }
 
@@ -70,6 +80,11 @@ final class OrderDesk {
     }
 
     void onBlock() {
+        for (; endedSeen < ledger.endedCount(); endedSeen++) {
+            if (ledger.ended(endedSeen).cancelled().isPresent()) {
+                takenAtCancellation.put(ledger.ended(endedSeen).name(), entriesTaken.getAsInt());
+            }
+        }
         List<Callers> decided = waiting.values().stream()
                 .filter(callers -> !ledger.wants(callers.order()))
                 .toList();
@@ -119,7 +134,7 @@ final class OrderDesk {
                 .distinct()
                 .mapToInt(listing -> listing.lots().size())
                 .sum();
-        boolean fitsHere = lots <= lotsThatFit.getAsInt();
+        boolean fitsHere = lots <= Limits.lotsThatFit(self.host().heapBytes(), entriesTaken.getAsInt());
         int withoutRoom = self.liveness().peersWithoutRoomFor(lots) + (fitsHere ? 0 : 1);
         return self.cluster().size() - withoutRoom >= self.cluster().quorum()
                 ? Optional.empty()
@@ -127,19 +142,21 @@ final class OrderDesk {
     }
 
     /**
-     * Whether it takes the place of a cancelled auction, whose room no new listing has taken since. A refusal would leave that
+     * Whether it takes the place of a cancelled auction, whose room neither bids nor a new listing have taken since. A refusal would leave that
      * with no successor. A full heap lets it add more lots than an auction can have.
      */
     private boolean postpones(Listing listing) {
         int added = Limits.freeLotsIn(self.host().heapBytes());
-        return cancelledNamesake(listing)
-                .filter(old -> listing.lots().size() <= old.lots() + added)
-                .filter(old -> ledger.unsettled().stream()
-                        .allMatch(other -> other.listedAt() < old.endedAt()
-                                || cancelledNamesake(other.listing())
-                                        .filter(its -> its.listedAt() < old.endedAt())
-                                        .isPresent()))
-                .isPresent();
+        int bidSince = entriesTaken.getAsInt() - takenAtCancellation.getOrDefault(listing.name(), 0);
+        return bidSince <= Limits.entriesIn(self.host().heapBytes()) / PARTS_BID_MEANWHILE
+                && cancelledNamesake(listing)
+                        .filter(old -> listing.lots().size() <= old.lots() + added)
+                        .filter(old -> ledger.unsettled().stream()
+                                .allMatch(other -> other.listedAt() < old.endedAt()
+                                        || cancelledNamesake(other.listing())
+                                                .filter(its -> its.listedAt() < old.endedAt())
+                                                .isPresent()))
+                        .isPresent();
     }
 
     /** The last auction of this name that has ended, if it was cancelled. */

@@ -38,7 +38,7 @@ class RefillTest {
     @BeforeEach
     void startAfterASettlement() {
         Self self = KEYS.self(21, host);
-        ControlLog log = new ControlLog(self, () -> Integer.MAX_VALUE, () -> {});
+        ControlLog log = new ControlLog(self, () -> 0, () -> {});
         log.ledger()
                 .restore(new Snapshot(
                         1,
