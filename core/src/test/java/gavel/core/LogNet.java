@@ -114,7 +114,7 @@ public final class LogNet {
     private Node load(Peer peer) {
         ManualHost host = disks.getOrDefault(peer, new ManualHost());
         Self self = new Self(keys.cluster(), peer, keys.identity(peer.validator()), host);
-        Node node = new Node(host, self, new ControlLog(self, () -> Integer.MAX_VALUE, () -> {}));
+        Node node = new Node(host, self, new ControlLog(self, () -> 0, () -> {}));
         up.put(peer, node);
         return node;
     }

@@ -30,7 +30,7 @@ final class AddedLots {
                 : objection(leastEntries.getAsInt(), isAlone, old.lots(), lots);
     }
 
-    /** @param entries the limit of the smallest heap */
+    /** The same, if the smallest heap has room for so many entries. */
     static Optional<String> objection(int entries, boolean isAlone, int lotsBefore, int lots) {
         int most =
                 Math.max(lotsBefore + Limits.freeLotsBeside(entries), isAlone ? entries / Limits.ENTRIES_PER_LOT : 0);

@@ -28,7 +28,7 @@ final class HeavyFrames {
         return Math.max(Message.MAX_BYTES + (4 << 20), quorum * (5 << 19));
     }
 
-    /** @param decoding is given what to run, on any thread, once its message is done with */
+    /** The decoding is given what to run, on any thread, once its message is done with. */
     void add(Consumer<Runnable> decoding) {
         decodingThread.execute(() -> {
             frames.add(decoding);

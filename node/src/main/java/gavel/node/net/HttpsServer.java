@@ -66,7 +66,7 @@ public final class HttpsServer implements AutoCloseable {
             this(connections, connections, unfinished, heldBytes);
         }
 
-        /** @param takenBytes what the auctions in memory take of the heap */
+        /** For when the auctions in memory take so much of the heap. */
         static Bounds beside(long takenBytes, long heapBytes) {
             long freeBytes = Math.max(heapBytes - takenBytes, heapBytes / HEAP_PARTS_FOR_CLIENTS);
             return new Bounds(

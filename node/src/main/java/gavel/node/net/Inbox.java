@@ -20,7 +20,7 @@ final class Inbox {
 
     /** Gives a message to the receiver. */
     interface Delivery {
-        /** @param done to be run once nothing has the message in hand */
+        /** It runs {@code done} once nothing has the message in hand. */
         void run(Runnable done);
     }
 
