@@ -68,8 +68,14 @@ class IdleStateTest {
 
     @Test
     void noConnectionChangesToHttp2Unwatched() throws Exception {
-        Socket socket = connect("GET / HTTP/1.1\r\nHost: x\r\nConnection: Upgrade, HTTP2-Settings\r\n"
-                + "Upgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n\r\n");
+        Socket socket = connect("""
+                GET / HTTP/1.1\r
+                Host: x\r
+                Connection: Upgrade, HTTP2-Settings\r
+                Upgrade: h2c\r
+                HTTP2-Settings: AAMAAABk\r
+                \r
+                """);
         await("it is served", () -> asked.size() == 1);
         asked.remove().response().end();
 
