@@ -7,6 +7,7 @@ import { decode } from "../src/client/codec.ts";
 import { type Hex, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Auctions } from "../src/client/records.ts";
+import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
 import { PHONE, row, see } from "./pages.ts";
 
@@ -95,24 +96,31 @@ test("the desk answers only its own page, with its token", async () => {
 });
 
 test("a bid typed at the desk is sealed, and wins on the board", async () => {
-  today = await market.list("today", "+25s", LOTS);
-  await desk.reload();
-  await desk.getByRole("combobox", { name: "Auction" }).selectOption(today);
-  await see(desk, "You have no bids in this auction.");
-  await desk.getByLabel("Lot", { exact: true }).fill("north");
-  await desk.keyboard.press("Tab");
-  await desk.keyboard.type("1840,50\n");
-  await see(desk, "Check before you send");
-  await desk.locator("[aria-label=Confirm]:focus").waitFor();
-  await desk.keyboard.press("Tab");
-  await desk.keyboard.press("Enter");
-  await row(desk, "north", "1,840.50", "Sealed").waitFor();
-  await Promise.all([rivalBids("solar", 0, 184_050n), rivalBids("wind", 0, 600_000n), rivalBids("tidal", 2, 250_000n)]);
+  const board = await beforeClose("today", 25, async (name, close) => {
+    today = await market.list(name, close, LOTS);
+    await desk.reload();
+    await desk.getByRole("combobox", { name: "Auction" }).selectOption(today);
+    await see(desk, "You have no bids in this auction.");
+    await desk.getByLabel("Lot", { exact: true }).fill("north");
+    await desk.keyboard.press("Tab");
+    await desk.keyboard.type("1840,50\n");
+    await see(desk, "Check before you send");
+    await desk.locator("[aria-label=Confirm]:focus").waitFor();
+    await desk.keyboard.press("Tab");
+    await desk.keyboard.press("Enter");
+    await row(desk, "north", "1,840.50", "Sealed").waitFor();
+    await Promise.all([
+      rivalBids("solar", 0, 184_050n),
+      rivalBids("wind", 0, 600_000n),
+      rivalBids("tidal", 2, 250_000n),
+    ]);
 
-  // A process of the second shard sends the browser on to the first.
-  const board = await market.open(market.board(2, 1));
-  await row(board, "north", "Sealed").waitFor();
-  assert.doesNotMatch(await board.locator("body").innerText(), /hydro|1,840/);
+    // A process of the second shard sends the browser on to the first.
+    const board = await market.open(market.board(2, 1));
+    await row(board, "north", "Sealed").waitFor();
+    assert.doesNotMatch(await board.locator("body").innerText(), /hydro|1,840/);
+    return board;
+  });
   await row(board, "north", "hydro", "1,840.50").waitFor();
   await row(board, "valley", "Unsold").waitFor();
   await board.getByRole("link", { name: "north" }).press("Enter");
@@ -143,7 +151,7 @@ test("the board shows nothing of a result that was tampered with", async () => {
     body.write("solar", body.indexOf("hydro"));
     await route.fulfill({ response, body });
   });
-  await board.getByRole("link", { name: "today" }).click();
+  await board.locator(`a[href$="${today}"]`).click();
   await see(board, "does not verify");
   assert.equal(await board.getByText("solar").count(), 0);
   await board.close();
@@ -199,10 +207,14 @@ test("a board whose validator is back no longer says that it is not answering", 
 test("a dead validator's board does not say what has happened since the close", async (t) => {
   const signal = await market.freezer([4]);
   t.after(() => signal("SIGCONT"));
-  const missed = await market.list("missed", "+12s", LOTS);
-  const board = await market.open(`${market.board(4)}#/auctions/${missed}`);
-  await row(board, "north", "Sealed").waitFor();
-  signal("SIGSTOP");
+  const { missed, board } = await beforeClose("missed", 12, async (name, close) => {
+    signal("SIGCONT");
+    const missed = await market.list(name, close, LOTS);
+    const board = await market.open(`${market.board(4)}#/auctions/${missed}`);
+    await row(board, "north", "Sealed").waitFor();
+    signal("SIGSTOP");
+    return { missed, board };
+  });
   await market.client.result(missed);
   await see(board, "This page cannot tell what has happened since.");
   assert.doesNotMatch(await board.locator("main").innerText(), /sealed|record/i);
@@ -231,14 +243,18 @@ test("the client refuses a validator with another's TLS key", async () => {
 test("the client's bid stays sealed without a quorum, and wins when it returns", async (t) => {
   const signal = await market.freezer([3, 4]);
   t.after(() => signal("SIGCONT"));
-  today = await market.list("stalled", "+12s", LOTS);
-  const [best, , withdrawn] = await Promise.all([
-    rivalBids("wind", 1, 230_000n),
-    rivalBids("solar", 1, 229_999n),
-    rivalBids("tidal", 1, 300_000n),
-  ]);
-  assert.equal((await market.client.place(market.sealer(today, "tidal").withdrawal(withdrawn))).type, "acknowledged");
-  signal("SIGSTOP");
+  const best = await beforeClose("stalled", 12, async (name, close) => {
+    signal("SIGCONT");
+    today = await market.list(name, close, LOTS);
+    const [best, , withdrawn] = await Promise.all([
+      rivalBids("wind", 1, 230_000n),
+      rivalBids("solar", 1, 229_999n),
+      rivalBids("tidal", 1, 300_000n),
+    ]);
+    assert.equal((await market.client.place(market.sealer(today, "tidal").withdrawal(withdrawn))).type, "acknowledged");
+    signal("SIGSTOP");
+    return best;
+  });
   const board = await market.open(`${market.board()}#/auctions/${today}/lots/1`);
   await see(await market.open(`${market.board()}#/auctions/${tomorrow}`), "this validator can give no receipt");
   await see(board, "It needs 1 more of: validator-3, validator-4.");

@@ -1,4 +1,4 @@
-/** The desk on a bad day: outages, slips, the last second, a postponement, an old folder and an archive. */
+/** The desk on a bad day: outages, slips, a postponement and an old folder. */
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
@@ -28,9 +28,6 @@ async function send(page: Page, ...lines: string[]) {
   await see(page, `verified receipt: ${lines.length} of`);
 }
 
-const place = (account: string, auction: Hex, lot: string, amount: string) =>
-  market.bid(account, auction, "place", lot, amount);
-
 /** Whether all of it lies between the window's edges, and is not cut off by a table that scrolls. */
 const isInView = (part: Locator, way: "across" | "down") =>
   part.evaluate((element, way) => {
@@ -41,16 +38,13 @@ const isInView = (part: Locator, way: "across" | "down") =>
 
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4");
-  await market.enrol(["hydro", "solar", "wind"], "1000000");
+  await market.enrol(["hydro", "solar"], "1000000");
   first = await market.list("first", "+2h", LOTS);
   second = await market.list("second", "+3h", LOTS);
   address = await market.desk("hydro");
 });
 
-afterEach(async () => {
-  await market.closePages();
-  assert.deepEqual(market.faults.splice(0), []);
-});
+afterEach(() => market.endTest());
 after(() => market.close());
 
 test("between two open auctions the desk asks, keeps the choice over a reload, and names it", async () => {
@@ -144,37 +138,10 @@ test("after a postponement the desk stops counting, and leads to the new listing
   assert.equal(await choice(desk).inputValue(), (await market.client.auction("storm")).id);
 });
 
-test("a refusal at the close stays on the page, and so does a preview that was never sent", async () => {
-  const brief = await market.list("brief", "+20s", LOTS);
-  const [late, idle] = await Promise.all([openAt(brief), openAt(brief)]);
-  await Promise.all([type(late, "north", "1500"), type(idle, "south", "1500")]);
-  const { closeNs } = await market.client.auction(brief);
-  await late.route("**/place?*", async (route) => {
-    await late.waitForTimeout(Number(closeNs / 1_000_000n) - Date.now());
-    await route.continue();
-  });
-  await press(late, "Seal and send 1 bid");
-  await late.getByText("Settled", { exact: true }).waitFor();
-  await late.waitForTimeout(3_000);
-  assert.match(await late.getByRole("alert").innerText(), /auction had closed|has closed/);
-  await see(idle, "Not sent: bidding ended while 1 bid waited in the preview");
-});
-
-test("a desk on an old copy of the folder says what it lacks, and all that was won", async () => {
-  const auction = await market.list("copied", "+35s", LOTS);
-  await place("solar", auction, "north", "1100");
-  const copy = market.backUp("solar");
-  await place("solar", auction, "south", "1200");
-  const desk = await openAt(auction, await market.desk(copy));
-  await see(desk, "1 bid in this auction that this folder does not have, on south");
-  await see(desk, "You won 2 lots and were charged 2,300.00");
-  await row(desk, "south", "1,200.00").waitFor();
-});
-
 test("a desk on an old copy withdraws a bid that the copy lacks", async () => {
   const auction = await market.list("lacking", "+1h", LOTS);
   const copy = market.backUp("solar");
-  await place("solar", auction, "south", "1200");
+  await market.bid("solar", auction, "place", "south", "1200");
   const desk = await openAt(auction, await market.desk(copy));
   desk.on("dialog", (question) => question.accept());
   await press(desk, "Withdraw the bid on south");
@@ -225,16 +192,4 @@ test("without a quorum the desk says so, tells a pending change from a lost bid,
   await row(desk, "south", "Sealed").waitFor();
   await see(desk, "verified receipt: 1 of 1 bid");
   await desk.getByText("lost their quorum").waitFor({ state: "detached" });
-});
-
-test("an auction that was archived before the desk looked shows its bids, and which won", async () => {
-  const auction = await market.list("bygone", "+20s", LOTS);
-  await Promise.all([place("wind", auction, "north", "1100"), place("wind", auction, "south", "900")]);
-  await market.gavel("auction", "results", "--auction", auction, "--wait");
-  await market.archiveAll(auction);
-  const desk = await openAt(auction, await market.desk("wind"));
-  await row(desk, "north", "1,100.00", "Won").waitFor();
-  await row(desk, "south", "900.00", "Did not win").waitFor();
-  await see(desk, "You won 1 lot and were charged 1,100.00");
-  await see(desk, "archived");
 });

@@ -148,8 +148,10 @@ export class Market {
     await this.gavel("cluster", "up");
   }
 
-  async closePages(): Promise<void> {
+  /** Closes the pages, and fails if there was a fault. */
+  async endTest(): Promise<void> {
     await Promise.all((await this.browser)?.contexts().map((context) => context.close()) ?? []);
+    assert.deepEqual(this.faults.splice(0), []);
   }
 
   async open(address: string, options: BrowserContextOptions = {}): Promise<Page> {

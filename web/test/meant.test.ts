@@ -38,10 +38,7 @@ before(async () => {
   address = await market.desk("hydro");
 });
 
-afterEach(async () => {
-  await market.closePages();
-  assert.deepEqual(market.faults.splice(0), []);
-});
+afterEach(() => market.endTest());
 after(() => market.close());
 
 test("a re-price makes only the changes that its preview showed, from the amounts that it showed", async () => {

@@ -4,13 +4,13 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
+import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
 import { change, press, row, see, type } from "./pages.ts";
 
 const NAMES = ["a", "b", "c", "d", "e", "f", "g", "h"].map((letter) => `lot-${letter}`);
 const LOTS = NAMES.map((lot) => `${lot},1000,5000,,`);
 const POLLS = 60;
-const LONGEST_SET_UP_S = 720;
 const UNDER_WAY = 202;
 
 const market = new Market();
@@ -41,25 +41,17 @@ async function onOldCopy(account: string, auction: Hex): Promise<Page> {
   return page;
 }
 
-/** It must all happen before a close that the tests then wait for. If that comes too soon, it starts over with a later one. */
-async function withdrawsAsTheOutageBegins(seconds = 45): Promise<Page> {
-  const account = `late-${seconds}`;
-  await market.enrol([account], "1000000");
-  briefCloseMs = Date.now() + seconds * 1_000;
-  try {
-    const page = await onOldCopy(account, await market.list(account, new Date(briefCloseMs).toISOString(), LOTS));
+const withdrawsAsTheOutageBegins = () =>
+  beforeClose("late", 50, async (name, close) => {
+    signal("SIGCONT");
+    briefCloseMs = Date.parse(close);
+    await market.enrol([name], "1000000");
+    const page = await onOldCopy(name, await market.list(name, close, LOTS));
     signal("SIGSTOP");
     await press(page, "Withdraw the bid on lot-a");
     await row(page, "lot-a", "Withdrawal pending").waitFor();
     return page;
-  } catch (error) {
-    if (Date.now() < briefCloseMs || seconds >= LONGEST_SET_UP_S) {
-      throw error;
-    }
-    signal("SIGCONT");
-    return withdrawsAsTheOutageBegins(4 * seconds);
-  }
-}
+  });
 
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4");
