@@ -24,3 +24,6 @@ Refusing it would refuse the most ordinary file there is, so it is read as two c
 **Cost.** A sound `north,12,100.50` is refused, until its 12 is written as `12.00`.
 
 **Test.** `TypedTextTest.aRowWithTwoReadingsIsRefused` and `anOrdinaryRowIsRead`.
+
+**Millions were missed,** as a further tester showed: `1,250,000.00` in a row that leaves off two cells was read as 1.00, since only two cells were joined.
+Further groups of three digits now count as the second sign, if the last has cents or begins with a zero. A sound `1,250,300.00` in three cells is refused too.

@@ -19,3 +19,6 @@ Now only the cells of several lines are split. A line also counts as a row if it
 That refused an address of two lines, as a further tester showed, so such a line's first cell must also be one word.
 
 **Test.** `TypedTextTest.aQuoteThatTakesInOtherRowsIsRefused`.
+
+**Reading addresses again let a row be dropped,** as a further tester showed: one whose lot has a space and whose amount is refused, such as `1.200`, between two ditto marks.
+Such a line now counts as a row if its figure has a point or a sign, or if the last quote stands at the start of a cell. `TypedTextTest` has both.

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,6 +23,11 @@ final class Alignment {
     private static final Pattern LIKELY_ONE_AMOUNT =
             Pattern.compile("[^,]*,([0-9]{3}\\.[0-9]+|000?)[^0-9.]*|(?i)[^,€R]*,.*(€|EUR)");
 
+    /** The same for millions, from their first cell to the end of the line. */
+    private static final Pattern LIKELY_MILLIONS =
+            Pattern.compile("[^,]*(,[0-9]{3}){1,3},([0-9]{3}\\.[0-9]+|0[0-9]{2})[^0-9.,]*(,.*)?", Pattern.DOTALL);
+
+    private static final Pattern POINT_OR_SIGN = Pattern.compile("[0-9][.,][0-9]|^-");
     private static final Pattern HAS_CENTS = Pattern.compile("\\.[0-9]");
 
     private static final Pattern ENDS_IN_CENTS = Pattern.compile("[0-9][.,][0-9]{2}[^0-9]*$");
@@ -82,16 +88,22 @@ final class Alignment {
         }
     }
 
-    /** A line with a mistake of its own is a row too, if it has the header's width, a word and then a figure. */
+    /**
+     * A line with a mistake of its own is a row too, if it has the header's width and a figure. So has an address, which
+     * begins with several words. It then takes a figure that looks like an amount, or a last quote that begins a cell.
+     */
     private Stream<Grid.Line> swallowed(Grid.Line line) {
+        boolean endsAtDitto = line.cells().stream().anyMatch(cell -> cell.text().endsWith(String.valueOf(separator)));
         return line.unquoted().stream()
                 .filter(inner -> reads.test(new Row(inner, columns))
                         || (inner.cells().size() >= named
-                                && !inner.cell(0).text().contains(" ")
                                 && inner.cells().stream()
                                         .skip(1)
                                         .map(Grid.Cell::text)
-                                        .anyMatch(FIGURE.asMatchPredicate())));
+                                        .filter(FIGURE.asMatchPredicate())
+                                        .anyMatch(figure -> endsAtDitto
+                                                || !inner.cell(0).text().contains(" ")
+                                                || POINT_OR_SIGN.matcher(figure).find())));
     }
 
     /** For a row that has been read, and so knows what each column holds. */
@@ -159,6 +171,7 @@ final class Alignment {
     /** A column that is not read may hold hours or megawatts, so there other rows must show that it holds amounts. */
     private boolean hasSecondSign(Grid.Line line, Row row, int first) {
         boolean looksLikeOne = LIKELY_ONE_AMOUNT.matcher(joined(line, first)).matches()
+                || LIKELY_MILLIONS.matcher(restOf(line, first)).matches()
                 || (row.amounts().containsKey(first + 1)
                         && line.cell(first + 1).text().matches("0[0-9].*"));
         return row.amounts().containsKey(first)
@@ -171,6 +184,10 @@ final class Alignment {
         int last = row.values().stream().mapToInt(Integer::intValue).max().orElse(0);
         return IntStream.rangeClosed(0, last)
                 .filter(i -> row.amounts().containsKey(i) || !row.values().contains(i));
+    }
+
+    private static String restOf(Grid.Line line, int first) {
+        return line.cells().stream().skip(first).map(Grid.Cell::text).collect(Collectors.joining(","));
     }
 
     private static String joined(Grid.Line line, int first) {
