@@ -19,6 +19,10 @@ needed new state and a new route.
 But the salt may be of an attempt that never arrived, which another machine finished with its own. The repeat then cancelled that auction with its bids. Now only a note counts,
 and `Exchange.mayHaveReserves` is gone. `aRepeatLeavesAloneWhatAnotherMachineFinished` shows it.
 
+**The command's own advice defeated the fix,** as a third tester showed. In an outage it said to repeat it with its close as a date. A date skips the look for earlier postponements,
+and each attempt named another, so the advised command cancelled what the first attempt had listed. `postpone` now advises the same command, which `LostQuorumTest` checks.
+It also no longer says that an auction which has ended may still close.
+
 **Cost.** Without the notes, a second postponement of the same lots needs a close with a date. So does one with the lots, reserves and reason of
 any earlier postponement of that name.
 

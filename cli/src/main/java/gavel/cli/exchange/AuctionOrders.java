@@ -63,10 +63,9 @@ final class AuctionOrders {
             return file.resolveSibling(".gavel-salts");
         }
 
-        /** A close that counts from now would name another auction next time. */
-        @Override
-        final String howToRepeat() {
-            return "Give the command again with --close " + close;
+        /** As a date, once the validators' clocks have been read. */
+        final String close() {
+            return close;
         }
 
         /**
@@ -136,6 +135,15 @@ final class AuctionOrders {
             description = "List an auction. The reserves are sealed on this machine.",
             footer = "  gavel exchange list lots.xlsx --name 2027-03-01 --close '2027-03-01 11:00 Europe/Berlin'")
     static final class ListLots extends Offering {
+        /**
+         * A close that counts from now would name another auction next time. A postponement knows its repeat in that form,
+         * and not by a date, which differs from one attempt to the next.
+         */
+        @Override
+        String howToRepeat() {
+            return "Give the command again with --close " + close();
+        }
+
         @Override
         void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {}
 

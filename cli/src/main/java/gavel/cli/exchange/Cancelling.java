@@ -41,10 +41,12 @@ abstract class Cancelling extends ExchangeAction {
             if (holders.answered() >= cluster.quorum()) {
                 note("The log gave no outcome: " + e.getMessage());
             }
+            String standing = auction.hasEnded()
+                    ? auction.name() + " has ended already, but no quorum answers."
+                    : "no quorum has logged the cancellation of %s yet. %s"
+                            .formatted(auction.name(), prospects(cluster, holders));
             throw new Failure(
-                    Exit.UNAVAILABLE,
-                    "no quorum has logged the cancellation of %s yet. %s %s once a quorum is back: it cannot act twice."
-                            .formatted(auction.name(), prospects(cluster, holders), howToRepeat()));
+                    Exit.UNAVAILABLE, standing + " " + howToRepeat() + " once a quorum is back: it cannot act twice.");
         }
     }
 

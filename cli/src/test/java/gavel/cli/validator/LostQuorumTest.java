@@ -28,10 +28,12 @@ class LostQuorumTest {
 
             String postpone = "exchange postpone @lots.csv --name day --reason Outage --close "
                     + close.plusSeconds(7200) + EXCHANGE;
+            // Advice to repeat it with a date would take off the guard against repeats.
             admin.refused(
                     postpone,
                     3,
-                    "held by 2 of 4 validators. The auction will be cancelled when a quorum returns, unless");
+                    "held by 2 of 4 validators. The auction will be cancelled when a quorum returns, unless one of them"
+                            + " lies or loses its disk: to rule that out takes 3. Give the very same command again");
             admin.stop(config("c"), config("d"));
             Thread.sleep(Math.max(0, Instant.now().until(close).toMillis()));
             admin.start(config("a"), config("c"), config("d"));
