@@ -102,7 +102,7 @@ export interface Stored {
   bids: OwnBid[];
   /** The account's bids that its folder lacks. */
   unknown: UnknownBid[];
-  remarks: { withdrawals: Withdrawal[]; replaced: Hex[]; heldBack: Hex[] };
+  remarks: { withdrawals: Withdrawal[]; replaced: Hex[]; heldBack: Hex[]; retries: { slot: Hex; earlier: Hex }[] };
 }
 
 export type UnknownBid = Pick<OwnBid, "slot" | "lot" | "deposit" | "state">;

@@ -35,7 +35,6 @@ interface PreviewProps {
 
 function Previewed({ auction, kind, preview: { changes, ignored }, busy, onSend, onCancel }: PreviewProps) {
   const fresh = changes.filter(({ repeat }) => !repeat);
-  const sent = kind === "replacing" ? fresh : changes;
   const total = (side: "from" | "to") => money(sum(fresh.map((change) => cents(change[side] ?? "0"))));
   const top = useRef<HTMLElement>(null);
   useEffect(() => top.current?.focus(), []);
@@ -51,8 +50,8 @@ function Previewed({ auction, kind, preview: { changes, ignored }, busy, onSend,
           <Progress />
         ) : (
           <div class="buttons">
-            <button type="button" class="primary" disabled={sent.length === 0} onClick={onSend}>
-              {kind === "replacing" ? "Re-price" : "Withdraw"} {count(sent.length, "bid")}
+            <button type="button" class="primary" disabled={changes.length === 0} onClick={onSend}>
+              {kind === "replacing" ? "Re-price" : "Withdraw"} {count(changes.length, "bid")}
             </button>
             <button type="button" onClick={onCancel}>
               Cancel

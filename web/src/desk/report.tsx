@@ -105,9 +105,10 @@ function withdrawn(auction: Auction, outcomes: Outcome[]): Words {
 
 function words(auction: Auction, sent: Sent, since: Stored | undefined): Words {
   const now = new Map(since?.bids.map((bid) => [bid.slot, bid]));
+  const earlierTries = new Map(since?.remarks.retries.map(({ slot, earlier }) => [slot, earlier]));
   // A refusal says why, which the result does not.
   const latest = (bid: OwnBid) => {
-    const row = now.get(bid.slot) ?? bid;
+    const row = now.get(earlierTries.get(bid.slot) ?? bid.slot) ?? bid;
     return bid.refusal && row.state === "excluded" ? bid : row;
   };
   switch (sent.type) {

@@ -9,6 +9,8 @@ import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Remarks;
+import gavel.client.trader.Repricing;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -97,18 +99,81 @@ class HeldChangeTest extends Market {
         given(LONG_AGO, bids -> bids.withdraw("north"));
         loseTheLastAnswer();
         assertThat(weather.asIfClosed(() -> ok("bid withdraw north"))).contains("withdrawn");
+        assertThat(withBids(Bids::remarks).withdrawals())
+                .extracting(Remarks.Withdrawal::state)
+                .containsExactly(Remarks.State.CONFIRMED);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "asking for what stands sends nothing, so another copy cannot learn that it was asked for",
-            withExceptions = AssertionError.class)
+    void norIsAReplacement() throws IOException {
+        standby("retried");
+        OwnBid first = given(LONG_AGO, bids -> replace(bids, 90));
+        loseTheLastAnswer();
+        weather.withFailingLookups(() -> weather.asIfClosed(() -> run("bid replace north 90")));
+        List<OwnBid> bids = withBids(HeldChangeTest::refresh);
+        assertThat(withBids(Bids::remarks).retries())
+                .containsExactly(new Remarks.Retry(bids.getLast().slot(), first.slot()));
+    }
+
+    @Test
     void askingForWhatStandsOverridesTheStandbysUnsentChange() throws IOException {
         Path standby = standby("same");
         weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
         ok("bid replace north 100");
         withBids(standby, HeldChangeTest::resend);
         assertThat(latest(standby)).containsExactly("100.00");
+    }
+
+    @Test
+    void andOneThatArrivesLateWithTheRankAndTheListUnchanged() throws IOException {
+        open("late");
+        OwnBid placed = withBids(bids -> bids.place(
+                        List.of(Wish.of("north", new Money(10_000), Optional.empty(), "")), false, Progress.NONE))
+                .bids()
+                .getFirst();
+        Path standby = copy();
+        Entries held = heldReplacements();
+        assertThat(this.<OwnBid>withBids(standby, bids -> replace(bids, 100))).isEqualTo(placed);
+        deliver(held);
+        assertThat(latest(standby)).containsExactly("100.00");
+        assertThat(withBids(standby, HeldChangeTest::refresh)).containsExactly(placed);
+        assertThat(withBids(HeldChangeTest::refresh))
+                .extracting(OwnBid::describe)
+                .containsExactly("acknowledged", "replaced", "replaced");
+        assertThat(withBids(Bids::unknownBids)).isEmpty();
+    }
+
+    @Test
+    void soDoesARowThatThePreviewCalledUnchanged() throws IOException {
+        Path standby = standby("row");
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        List<Repricing> same = List.of(new Repricing(BidName.of("north"), new Money(10_000), Optional.empty()));
+        List<Bids.PlannedChange> plan = withBids(bids -> bids.planReplacing(same, false));
+        assertThat(plan).allMatch(Bids.PlannedChange::repeat);
+        withBids(bids -> bids.replaceAsPlanned(plan, false, Progress.NONE));
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("100.00");
+    }
+
+    @Test
+    void andSoDoesWithdrawingAWithdrawnBid() throws IOException {
+        Path standby = standby("anew");
+        given(LONG_AGO, bids -> bids.withdraw("north"));
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        ok("bid withdraw north");
+        withBids(standby, HeldChangeTest::resend);
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void anUnchangedAmountIsNoSuccessWithoutItsOwnReceiptAndLeavesTheBidAsItWas() throws IOException {
+        standby("unheard");
+        assertThat(weather.withoutReceipts(() -> run("bid replace north 100")).exit())
+                .isEqualTo(Exit.UNAVAILABLE.code());
+        assertThat(withBids(Bids::stored)).extracting(OwnBid::describe).containsExactly("acknowledged");
+        assertThat(withBids(Bids::hasUnfinished)).isTrue();
+        assertThat(withBids(HeldChangeTest::resend).hasUnfinished()).isFalse();
+        assertThat(ok("bid place north 100")).contains("acknowledged");
     }
 
     @Test
@@ -221,6 +286,10 @@ class HeldChangeTest extends Market {
 
     private static OwnBid replace(Bids bids, int euros) {
         return bids.replace("north", new Money(100L * euros), Optional.empty(), false);
+    }
+
+    private static List<OwnBid> refresh(Bids bids) {
+        return bids.refresh(Progress.NONE);
     }
 
     private static Bids resend(Bids bids) {

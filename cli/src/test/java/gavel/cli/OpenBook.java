@@ -66,7 +66,7 @@ final class OpenBook {
             latest.add(entries.stream()
                     .filter(i -> all.revision(i) == highest)
                     .map(i -> {
-                        Digest slot = all.slot(auction.id(), 0, i);
+                        Digest slot = all.affirms(i).orElse(all.slot(auction.id(), 0, i));
                         return new Entry(slot, all.lot(i), all.isWithdrawal(i) ? "" : euros(slot));
                     })
                     .toList());

@@ -79,7 +79,7 @@ class ReturningCopyTest extends Market {
                 bids -> bids.replaceAsPlanned(
                         weather.withoutComparisons(() -> bids.planReplacing(same, false)), false, Progress.NONE));
         assertThat(replaced).extracting(OwnBid::describe).containsExactly("acknowledged");
-        assertThat(unknownTo(folder.resolve(name))).hasSize(1);
+        assertThat(json("bid list").findValuesAsText("state")).containsExactly("acknowledged", "replaced");
     }
 
     @Test
@@ -147,6 +147,18 @@ class ReturningCopyTest extends Market {
                 .contains("held back");
         assertThat(unknownTo(standby)).isEmpty();
         ok("bid place north 190 --force --further");
+    }
+
+    @Test
+    void norBesideABidThatTheStandbyHasBroughtBack() throws IOException {
+        open("revived");
+        ok("bid place north 100");
+        Path standby = copy();
+        ok("bid withdraw north");
+        weather.withoutReceipts(() -> run("bid place north 190"));
+        ok("bid replace north 70 --account %s", standby);
+        resend();
+        assertThat(unknownTo(standby)).isEmpty();
     }
 
     @Test

@@ -47,7 +47,7 @@ public final class BidStore {
     /** Receipts from one batch share its certificate. */
     public record Change(List<Sealed> sealed, List<CertifiedHeader> certificates, List<Note> notes) {}
 
-    /** An entry, with the wish behind it. A withdrawal has the wish of the bid that it withdraws. */
+    /** An entry, with the wish behind it. A withdrawal or an affirmation has the wish of its bid. */
     public record Sealed(Digest slot, Entries entry, Wish wish) {
         boolean isWithdrawal() {
             return entry.isWithdrawal(0);
@@ -197,6 +197,15 @@ public final class BidStore {
         return slots;
     }
 
+    /** The bid that the entry affirms, or else the entry. An affirmation ranks among changes, and is never shown. */
+    Sealed affirmed(Sealed entry) {
+        return entry.entry().affirms(0).map(sealed::get).orElse(entry);
+    }
+
+    boolean isAffirmation(Sealed entry) {
+        return !affirmed(entry).equals(entry);
+    }
+
     boolean isFound(Sealed entry) {
         return found.contains(entry.slot());
     }
@@ -221,6 +230,11 @@ public final class BidStore {
     /** Its latest refusal or, once the result is known, its row or exclusion. */
     Optional<Note> verdict(Sealed entry) {
         return Optional.ofNullable(verdicts.get(entry.slot()));
+    }
+
+    /** Whether it was refused, or is not in the revealed set. */
+    boolean isLeftOut(Sealed entry) {
+        return verdict(entry).filter(note -> !(note instanceof Revealed)).isPresent();
     }
 
     /** Why validators last turned it away, while it is in doubt. */

@@ -188,15 +188,21 @@ public final class Bids {
                 .toList());
     }
 
-    /** Makes the changes of a plan, but not its repeats, which would undo whatever was changed since. */
+    /** Makes the changes of a plan. A repeat is left out if it would undo a change that the folder has had since. */
     public List<OwnBid> replaceAsPlanned(List<PlannedChange> plan, boolean force, Progress progress) {
-        return replace(
-                plan.stream()
-                        .filter(change -> !change.repeat())
-                        .map(Repricing::of)
-                        .toList(),
-                force,
-                progress);
+        List<Repricing> repricings = store.locked(() -> plan.stream()
+                .filter(change -> !change.repeat() || !isChangedSince(change.slot()))
+                .map(Repricing::of)
+                .toList());
+        return replace(repricings, force, progress);
+    }
+
+    private boolean isChangedSince(Digest slot) {
+        return store.families()
+                .find(slot.toString())
+                .changesAfter(slot)
+                .findAny()
+                .isPresent();
     }
 
     /** Makes every check that {@link #replace} would. It seals nothing. */
@@ -412,7 +418,7 @@ public final class Bids {
                             Optional.of(old.wish().amount()).filter(_ -> store.isOwnBid(old)),
                             step.amount(),
                             step.amount().map(_ -> step.deposit()).filter(deposit -> !deposit.equals(old.deposit())),
-                            compared && step instanceof Sealing.Repeat);
+                            compared && (step instanceof Sealing.Repeat || step instanceof Sealing.Affirmation));
                 })
                 .toList();
     }

@@ -49,20 +49,22 @@ record Changes(
         return change(names, renewing(found), bids -> replacing(bids, repricings, force), progress);
     }
 
-    /** Of the stale replacements that these repeat. One that did arrive then keeps its rank, if that is heard at once. */
+    /** Of the bids in doubt that these repeat. One that did arrive then keeps its rank, if that is heard at once. */
     private void askForReceipts(List<Target> bids, List<Repricing> repricings) {
-        List<Sealed> stale = store.locked(() -> IntStream.range(0, bids.size())
+        List<Sealed> doubtful = store.locked(() -> IntStream.range(0, bids.size())
                 .filter(i -> store.isOwnBid(bids.get(i).bid())
                         && bids.get(i)
                                 .bid()
                                 .wish()
                                 .amount()
                                 .equals(repricings.get(i).amount())
-                        && revisions.isStale(bids.get(i).bid(), bids.get(i).given()))
+                        && !store.isAffirmation(bids.get(i).bid())
+                        && !store.isHeld(bids.get(i).bid())
+                        && store.isDoubtful(bids.get(i).bid()))
                 .mapToObj(i -> bids.get(i).bid())
                 .toList());
-        if (!stale.isEmpty()) {
-            lookups.receiptsSoon(stale);
+        if (!doubtful.isEmpty()) {
+            lookups.receiptsSoon(doubtful);
         }
     }
 
@@ -240,12 +242,10 @@ record Changes(
 
     /** In place of each that was sealed anew and then refused, an earlier try that counts or may count. */
     private List<Sealed> orEarlierTries(List<Sealed> changes, Outcome comparison) {
-        List<List<Sealed>> tries = store.locked(() -> changes.stream()
-                .map(change -> store.refusal(change).isPresent()
-                        ? store.families().of(change).earlierTries(change)
-                        : List.<Sealed>of())
+        List<Sealed> all = store.locked(() -> changes.stream()
+                .filter(store::isLeftOut)
+                .flatMap(change -> store.families().of(change).earlierTries(change).stream())
                 .toList());
-        List<Sealed> all = tries.stream().flatMap(List::stream).toList();
         if (all.isEmpty()) {
             return changes;
         }
@@ -253,14 +253,8 @@ record Changes(
                 store.locked(() -> all.stream().filter(store::isDoubtful).toList()));
         return store.locked(() -> {
             var _ = store.check(comparison.isWhole() ? all : List.of());
-            return IntStream.range(0, changes.size())
-                    .mapToObj(i -> Stream.concat(
-                                    tries.get(i).stream()
-                                            .filter(entry ->
-                                                    store.receipt(entry).isPresent()),
-                                    tries.get(i).stream().filter(store::isDoubtful))
-                            .findFirst()
-                            .orElse(changes.get(i)))
+            return changes.stream()
+                    .map(change -> store.families().of(change).bestTry(change))
                     .toList();
         });
     }

@@ -11,6 +11,7 @@ import gavel.protocol.bid.Entries;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -35,6 +36,9 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
             return new Load(
                     store.sending(entries.stream()
                             .filter(entry -> !store.isHeld(entry))
+                            // The close or a full lane should cut off what changes nothing.
+                            .sorted(Comparator.comparing(
+                                    entry -> store.families().of(entry).restates(entry)))
                             .toList()),
                     entries.stream().filter(store::isHeld).toList(),
                     entries.stream().filter(store::isUnchecked).toList(),

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -86,18 +88,28 @@ final class Families {
         return byLot.getOrDefault(lot, List.of());
     }
 
-    /** This folder's bids that no validator is known to have, on the lots where another copy has placed these. */
+    /** This folder's bids that no validator is known to have, on the lots where these put another copy's beside them. */
     List<Sealed> unconfirmedBeside(List<Sealed> found) {
         return found.stream()
-                .filter(entry -> entry.original().isEmpty())
-                .map(entry -> entry.wish().lot())
+                .filter(entry -> !entry.isWithdrawal())
+                .flatMap(entry -> onLot(entry.wish().lot()).stream()
+                        .filter(bid -> stands(bid) && !store.isHeld(bid) && !stoodBefore(of(entry), bid)))
                 .distinct()
-                .flatMap(lot -> onLot(lot).stream())
-                .filter(bid -> stands(bid)
-                        && !store.isHeld(bid)
-                        && of(bid).members().stream()
-                                .allMatch(entry -> !store.isFound(entry) && store.isDoubtful(entry)))
+                .filter(bid ->
+                        of(bid).members().stream().allMatch(entry -> !store.isFound(entry) && store.isDoubtful(entry)))
                 .toList();
+    }
+
+    /** Whether the folder knew that family, and not as withdrawn, when it sealed the bid. */
+    private boolean stoodBefore(Family family, Sealed bid) {
+        Set<Sealed> known = onLot(bid.wish().lot()).stream()
+                .takeWhile(entry -> !of(entry).equals(of(bid)))
+                .collect(Collectors.toSet());
+        return family.members().reversed().stream()
+                .filter(known::contains)
+                .findFirst()
+                .filter(last -> !last.isWithdrawal())
+                .isPresent();
     }
 
     /** The one family that {@code which} names. */

@@ -82,7 +82,7 @@ final class Family {
                     && (entry.isWithdrawal() || !endsWithdrawn)
                     && (entry.original().isPresent() || !nextWithdraws);
             now.states().put(entry.slot(), imposed == null || staysRefused ? own : imposed);
-            if (own != State.REFUSED) {
+            if (own != State.REFUSED && !(own == State.UNCONFIRMED && isIdle(entry))) {
                 nextWithdraws = entry.isWithdrawal();
                 bidFollows |= !entry.isWithdrawal() && !(own == State.UNCONFIRMED && imposed == State.WITHDRAWN);
                 endsWithdrawn |= !bidFollows;
@@ -94,7 +94,21 @@ final class Family {
                 }
             }
         }
+        members.stream()
+                .filter(entry -> store.isAffirmation(entry) && ownState(entry) != State.REFUSED)
+                .filter(entry -> ownState(entry) != State.UNCONFIRMED || !isIdle(entry))
+                .forEach(entry -> now.states().put(store.affirmed(entry).slot(), state(entry)));
         return now;
+    }
+
+    /** Whether it affirms a bid that nothing known had changed, and which therefore stands with or without it. */
+    private boolean isIdle(Sealed entry) {
+        Sealed bid = store.affirmed(entry);
+        return !bid.equals(entry)
+                && members.stream()
+                        .dropWhile(other -> !other.equals(bid))
+                        .takeWhile(other -> !other.equals(entry))
+                        .allMatch(other -> store.affirmed(other).equals(bid));
     }
 
     private int precedence(Sealed a, Sealed b) {
@@ -131,7 +145,9 @@ final class Family {
 
     /** Whether the bid is, or may yet be, in the running. */
     boolean stands(Sealed bid) {
-        return !bid.isWithdrawal() && (state(bid) == State.ACKNOWLEDGED || state(bid) == State.UNCONFIRMED);
+        return !bid.isWithdrawal()
+                && !store.isAffirmation(bid)
+                && (state(bid) == State.ACKNOWLEDGED || state(bid) == State.UNCONFIRMED);
     }
 
     boolean isOverridden(Sealed entry) {
@@ -231,6 +247,14 @@ final class Family {
         return a.revision() > 0 && a.revision() == b.revision() && a.original().equals(b.original());
     }
 
+    /** The replacements and withdrawals that take precedence over this slot. */
+    Stream<Sealed> changesAfter(Digest slot) {
+        return members().stream()
+                .dropWhile(entry -> !entry.slot().equals(slot))
+                .skip(1)
+                .filter(entry -> !store.isAffirmation(entry));
+    }
+
     /** Whether this folder has sealed a later instruction. */
     boolean isFollowedHere(Sealed entry) {
         return last(other -> other.equals(entry) || !store.isFound(other))
@@ -241,6 +265,28 @@ final class Family {
     /** This folder's latest instruction, if it is a change that may yet have to be sealed again. */
     Optional<Sealed> lastUnchecked() {
         return last(entry -> !store.isFound(entry)).filter(store::isUnchecked);
+    }
+
+    /** Whether it only says again what has a receipt. */
+    boolean restates(Sealed entry) {
+        return isIdle(entry)
+                || earlierTries(entry).stream()
+                        .anyMatch(other -> store.receipt(other).isPresent());
+    }
+
+    /** In place of a change that was sealed anew and cannot count, an earlier try that counts or may count. */
+    Sealed bestTry(Sealed change) {
+        if (!store.isLeftOut(change)) {
+            return change;
+        }
+        List<Sealed> tries = earlierTries(change).stream()
+                .filter(entry -> !store.isLeftOut(entry))
+                .toList();
+        return tries.stream()
+                .filter(entry -> !store.isDoubtful(entry))
+                .findFirst()
+                .or(() -> tries.stream().findFirst())
+                .orElse(change);
     }
 
     /** This folder's earlier tries of the same change, with nothing else in between, latest first. */
@@ -289,12 +335,12 @@ final class Family {
 
     /** The latest instruction that counts or may count, or else the latest of all. */
     Sealed decisive() {
-        return last(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed revealed
+        return store.affirmed(last(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed revealed
                         ? revealed.row().status() != Status.UNFUNDED
                                 && !(revealed.row().status() == Status.VOID
                                         && !rivals(entry).isEmpty())
                         : store.verdict(entry).isEmpty())
-                .orElse(last());
+                .orElse(last()));
     }
 
     /** What a postponement carries over: the latest withdrawal or bid that was not turned down, or else the latest of all. */
@@ -319,6 +365,7 @@ final class Family {
                                 || store.receipt(entry).isPresent()
                                 || rivals(entry).isEmpty()))
                 .or(() -> last(entry -> !entry.isWithdrawal()))
+                .map(store::affirmed)
                 .orElse(members().getFirst());
     }
 

@@ -73,8 +73,9 @@ final class LastWords {
                         .filter(own ->
                                 !own.isWithdrawal() && !family.rivals(own).isEmpty())
                         .isPresent();
+        Sealed meant = store.affirmed(last);
         Kind kind;
-        if (contested || (store.isFound(last) && !last.isWithdrawal())) {
+        if (contested || (store.isFound(meant) && !last.isWithdrawal())) {
             kind = Kind.UNKNOWN;
         } else if (last.isWithdrawal()) {
             kind = Kind.WITHDRAWN;
@@ -87,10 +88,11 @@ final class LastWords {
                 listing,
                 kind,
                 last.wish().lot(),
-                (store.isOwnBid(last) ? Optional.of(last) : family.latestOwnBid()).map(Sealed::wish),
+                (store.isOwnBid(meant) ? Optional.of(meant) : family.latestOwnBid()).map(Sealed::wish),
                 history,
                 Optional.of(family.last())
-                        .filter(latest -> store.isOwnBid(latest) && family.isTurnedDown(latest))
+                        .filter(latest ->
+                                store.isOwnBid(latest) && !store.isAffirmation(latest) && family.isTurnedDown(latest))
                         .map(views::of));
     }
 

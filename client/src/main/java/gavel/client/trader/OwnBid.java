@@ -116,7 +116,7 @@ public record OwnBid(
                 family.meant()
                         .filter(change -> stands && family.isOverridden(bid) && store.isUnconfirmed(change))
                         .map(change -> change.isWithdrawal() ? Change.WITHDRAWAL : Change.REPLACEMENT),
-                stands ? store.refusal(family.last()) : Optional.empty(),
+                stands && !store.isAffirmation(family.last()) ? store.refusal(family.last()) : Optional.empty(),
                 state == State.UNCONFIRMED ? store.objection(family.last()) : Optional.empty());
     }
 }

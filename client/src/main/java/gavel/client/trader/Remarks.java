@@ -16,7 +16,10 @@ import java.util.Set;
  * @param replaced the bids that a replacement put out, which the result calls withdrawn too
  * @param heldBack the bids that are not sent, since another copy of the folder may have placed them
  */
-public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<Digest> heldBack) {
+public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<Digest> heldBack, List<Retry> retries) {
+    /** A replacement that was sealed anew and left out, with an earlier try of it that counts or may count. */
+    public record Retry(Digest slot, Digest earlier) {}
+
     /**
      * A bid's withdrawal, as it stands.
      *
@@ -36,20 +39,27 @@ public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<
 
     /** Hold the lock. */
     static Remarks of(BidStore store) {
-        Remarks all = new Remarks(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Remarks all = new Remarks(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (Family family : store.families().all()) {
             List<Sealed> members = family.members();
-            members.reversed().stream()
+            Optional<Sealed> last = members.reversed().stream()
                     .filter(entry -> !store.isFound(entry))
-                    .findFirst()
-                    .filter(Sealed::isWithdrawal)
+                    .findFirst();
+            last.filter(change ->
+                            !change.isWithdrawal() && !family.bestTry(change).equals(change))
+                    .ifPresent(change -> all.retries.add(new Retry(
+                            change.slot(),
+                            store.affirmed(family.bestTry(change)).slot())));
+            last.filter(Sealed::isWithdrawal)
+                    .map(family::bestTry)
                     .ifPresent(withdrawal -> all.withdrawals.add(new Withdrawal(
                             members.stream().map(Sealed::slot).toList(),
                             state(store, family, withdrawal),
                             store.refusal(withdrawal).or(() -> store.objection(withdrawal)))));
             boolean bidFollows = false;
             for (Sealed bid : members.reversed()) {
-                Optional<Status> status = status(store, bid).filter(_ -> !bid.isWithdrawal());
+                Optional<Status> status =
+                        status(store, bid).filter(_ -> bid.entry().isSealed(0));
                 if (bidFollows && status.equals(Optional.of(Status.WITHDRAWN))) {
                     all.replaced.add(bid.slot());
                 }

@@ -70,6 +70,7 @@ final class Repeats {
                 .map(Wish::lot)
                 .distinct()
                 .flatMap(lot -> families.onLot(lot).stream())
+                .filter(entry -> !store.isAffirmation(entry))
                 .toList();
         // Standing bids come first: after a change back to an earlier amount, a wish means the bid that has it now.
         List<Sealed> bids = onLots.stream()

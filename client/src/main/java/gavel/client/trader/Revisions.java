@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 record Revisions(BidStore store) {
     /**
      * @param given when the trader asked for the change
-     * @param renews whether the same change, if it is stored from an earlier time and has no receipt, is sealed anew. Another
-     *     copy may have made one in between
+     * @param renews whether the same instruction, if it is stored from an earlier time, is sealed anew. Another copy may have
+     *     made a change in between, and have yet to send it
      */
     record Target(Sealed bid, Moment given, boolean renews) {
         Target(Sealed bid, Moment given) {
@@ -53,6 +53,10 @@ record Revisions(BidStore store) {
             Repricing repricing = repricings.get(i);
             Sealed old = family.latestBid();
             Sealed last = family.last();
+            Sealed meant = store.affirmed(last);
+            boolean same = store.isOwnBid(meant)
+                    && meant.wish().amount().equals(repricing.amount())
+                    && meant.deposit().equals(repricing.deposit().orElse(old.deposit()));
             Optional<Sealed> later = overtaker(bids.get(i));
             if (later.isPresent()) {
                 steps.add(new Sealing.Overtaken(later.get()));
@@ -67,16 +71,17 @@ record Revisions(BidStore store) {
             } else if (isOutdated(family, repricing)) {
                 mistakes.add(
                         "the bid on " + old.wish().lot() + " has been changed since the preview: preview it again");
-            } else if (store.isOwnBid(last)
-                    && isRepeatable(last, bids.get(i))
-                    && last.wish().amount().equals(repricing.amount())
-                    && last.deposit().equals(repricing.deposit().orElse(old.deposit()))) {
+            } else if (same && store.isOwnBid(last) && isRepeatable(last, bids.get(i))) {
                 steps.add(new Sealing.Repeat(last));
                 raisesCents.add(Math.max(0, last.deposit().cents() - family.heldCents()));
             } else if (last.revision() >= Change.MAX_REVISION - 1) {
                 mistakes.add(repricing
                         .bid()
                         .mistake("the bid has been changed too often: withdraw it, and place a new one"));
+            } else if (same && store.receipt(meant).isPresent() && family.prevails(last)) {
+                steps.add(
+                        new Sealing.Affirmation(meant, next(family, bids.get(i).given())));
+                raisesCents.add(Math.max(0, meant.deposit().cents() - family.heldCents()));
             } else {
                 Wish wish = new Wish(
                         old.wish().lot(),
@@ -107,20 +112,13 @@ record Revisions(BidStore store) {
     private boolean isRepeatable(Sealed last, Target target) {
         return store.families().of(last).prevails(last)
                 && !store.isGivenUp(last)
-                && !(target.renews() && isStale(last, target.given()));
-    }
-
-    /** Whether it is a change with no receipt, and a revision too low for that moment. */
-    boolean isStale(Sealed entry, Moment given) {
-        return entry.original().isPresent() && store.isDoubtful(entry) && entry.revision() < given.revision();
+                && !(target.renews() && last.revision() < target.given().revision());
     }
 
     /** Whether the folder has made another change than this one since its preview. */
     private boolean isOutdated(Family family, Repricing repricing) {
         return repricing.shown().stream()
-                .flatMap(shown -> family.members().stream()
-                        .dropWhile(entry -> !entry.slot().equals(shown))
-                        .skip(1))
+                .flatMap(family::changesAfter)
                 .filter(entry -> !store.isFound(entry))
                 .anyMatch(
                         entry -> entry.isWithdrawal() || !entry.wish().amount().equals(repricing.amount()));

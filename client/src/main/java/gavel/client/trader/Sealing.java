@@ -68,6 +68,19 @@ record Sealing(Sealer sealer, Digest auction, int shard) {
         }
     }
 
+    /** Says anew that a bid with a receipt is to stand, which keeps its rank. */
+    record Affirmation(Sealed bid, Change change) implements Step {
+        @Override
+        public Optional<Money> amount() {
+            return Optional.of(bid.wish().amount());
+        }
+
+        @Override
+        public Money deposit() {
+            return bid.deposit();
+        }
+    }
+
     /** Seals bids that nobody sees, under a key that nobody has. A new JVM seals its first ones many times more slowly. */
     static void practise(Cluster cluster) {
         Sealer.Bidder nobody = new Sealer.Bidder(SigningKey.generate(RANDOM), 0);
@@ -101,6 +114,10 @@ record Sealing(Sealer sealer, Digest auction, int shard) {
                     switch (step) {
                         case Stored stored -> stored.entry();
                         case Bid bid -> sealed(bids.only(next++), bid.wish());
+                        case Affirmation(Sealed bid, Change change) ->
+                            sealed(
+                                    sealer.affirmation(bidder, bid.entry().lot(0), bid.slot(), bid.deposit(), change),
+                                    bid.wish());
                         case Withdrawal(Sealed bid, Change change) ->
                             sealed(sealer.withdrawal(bidder, bid.entry().lot(0), change), bid.wish());
                     });

@@ -10,15 +10,19 @@ import java.util.function.Predicate;
 /** Shows a store's entries as bids. It takes the lock itself. */
 record Views(BidStore store, AuctionStage stage) {
     List<OwnBid> where(Predicate<Sealed> test) {
-        return store.locked(() -> of(store.entries().stream().filter(test).toList()));
+        return store.locked(() -> of(store.entries().stream()
+                .filter(entry -> !store.isAffirmation(entry))
+                .filter(test)
+                .toList()));
     }
 
     List<OwnBid> of(List<Sealed> bids) {
         return store.locked(() -> bids.stream().map(this::of).toList());
     }
 
-    OwnBid of(Sealed bid) {
+    OwnBid of(Sealed entry) {
         return store.locked(() -> {
+            Sealed bid = store.affirmed(entry);
             OwnBid view = OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED);
             return stage.lastHeard().stage() == Stage.OPEN && mayBeSealedAgain(bid)
                     ? view.as(OwnBid.State.UNCONFIRMED)
@@ -28,16 +32,17 @@ record Views(BidStore store, AuctionStage stage) {
 
     /** Another copy's earlier change overrides it for now, but {@link Leftovers#overrule} may yet make its amount stand. */
     private boolean mayBeSealedAgain(Sealed bid) {
-        if (store.foundCount() == 0
-                || !store.isUnchecked(bid)
-                || store.verdict(bid).isPresent()) {
-            return false;
-        }
         Family family = store.families().of(bid);
-        return !family.isFollowedHere(bid)
-                && revisions()
-                        .lastAfter(family.rivals(bid), store.given(bid).orElseThrow())
-                        .isEmpty();
+        return store.foundCount() > 0
+                && family.lastUnchecked()
+                        .filter(change -> store.affirmed(change).equals(bid)
+                                && store.verdict(change).isEmpty())
+                        .filter(change -> revisions()
+                                .lastAfter(
+                                        family.rivals(change),
+                                        store.given(change).orElseThrow())
+                                .isEmpty())
+                        .isPresent();
     }
 
     Revisions revisions() {
@@ -64,6 +69,7 @@ record Views(BidStore store, AuctionStage stage) {
     /** As the answer to an instruction. A bid is said to stand only if no other copy of the folder can have changed it. */
     OwnBid answer(Sealed bid, boolean compared) {
         OwnBid view = of(bid);
-        return compared || view.state() != OwnBid.State.ACKNOWLEDGED ? view : view.as(OwnBid.State.UNCONFIRMED);
+        boolean sure = compared && !store.isUnconfirmed(bid);
+        return sure || view.state() != OwnBid.State.ACKNOWLEDGED ? view : view.as(OwnBid.State.UNCONFIRMED);
     }
 }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Lane entries (bids and withdrawals) laid end to end, read in place: a day is a few thousand arrays, not millions of
+ * Lane entries (bids, withdrawals and affirmations) laid end to end, read in place: a day is a few thousand arrays, not millions of
  * objects. Entries that exist are well formed; their signatures and proofs are unchecked. Never change the bytes.
  */
 public record Entries(byte[] bytes) {
@@ -30,7 +30,7 @@ public record Entries(byte[] bytes) {
     /** An entry with a dated revision begins with this bit. The kind takes the next, and the revision the rest up to the lot. */
     private static final int DATED = 1 << 31;
 
-    private static final int DATED_WITHDRAWAL = 1 << 30;
+    private static final int DATED_UNSEALED = 1 << 30;
 
     /** No deposit needs more, so the rest of its field has a dated revision's lowest bits. */
     private static final int DEPOSIT_BITS = 54;
@@ -75,21 +75,25 @@ public record Entries(byte[] bytes) {
         return new Entries(all.array());
     }
 
-    /** Writes an entry's bytes up to {@link #U_AT}, in the lowest version that holds its revision. */
+    /**
+     * Writes an entry's bytes up to {@link #U_AT}, in the lowest version that holds its revision.
+     *
+     * @param unsealed it is a withdrawal or an affirmation
+     */
     public static void putHeader(
-            ByteBuffer out, boolean withdrawal, int lot, VerifyingKey key, Money deposit, Optional<Change> change) {
+            ByteBuffer out, boolean unsealed, int lot, VerifyingKey key, Money deposit, Optional<Change> change) {
         long revision = change.map(Change::revision).orElse(0L);
         if (revision > 0 && lot != (char) lot) {
             throw new IllegalArgumentException("no listing has a lot at position " + lot);
         }
         long depositField = deposit.cents();
         if (Change.isDate(revision)) {
-            out.putInt(DATED | (withdrawal ? DATED_WITHDRAWAL : 0) | (int) (revision >>> LOW_BITS))
+            out.putInt(DATED | (unsealed ? DATED_UNSEALED : 0) | (int) (revision >>> LOW_BITS))
                     .putChar((char) lot);
             depositField |= revision << DEPOSIT_BITS;
         } else {
             out.put((byte) (revision == 0 ? VERSION : COUNTED))
-                    .put((byte) (withdrawal ? WITHDRAWAL : BID))
+                    .put((byte) (unsealed ? WITHDRAWAL : BID))
                     .putInt((int) revision << Character.SIZE | lot);
         }
         out.put(key.bytes())
@@ -116,7 +120,17 @@ public record Entries(byte[] bytes) {
     }
 
     public boolean isWithdrawal(int index) {
-        return kind(bytes, index * SIZE) == WITHDRAWAL;
+        return !isSealed(index) && !affirms(bytes, index * SIZE);
+    }
+
+    /** Whether it has an amount, as a bid or a replacement does. */
+    public boolean isSealed(int index) {
+        return kind(bytes, index * SIZE) == BID;
+    }
+
+    /** The bid that an affirmation lets stand. It is a replacement with no amount of its own, and the bid keeps its rank. */
+    public Optional<Digest> affirms(int index) {
+        return affirms(bytes, index * SIZE) ? Optional.of(Digest.read(bytes, index * SIZE + U_AT)) : Optional.empty();
     }
 
     /** The lot's position in the listing. */
@@ -231,15 +245,19 @@ public record Entries(byte[] bytes) {
 
     private static int kind(byte[] bytes, int at) {
         if (isDated(bytes, at)) {
-            return (ByteBuffer.wrap(bytes).getInt(at) & DATED_WITHDRAWAL) == 0 ? BID : WITHDRAWAL;
+            return (ByteBuffer.wrap(bytes).getInt(at) & DATED_UNSEALED) == 0 ? BID : WITHDRAWAL;
         }
         return bytes[at + KIND_AT];
+    }
+
+    private static boolean affirms(byte[] bytes, int at) {
+        return isDated(bytes, at) && kind(bytes, at) != BID && !isZero(bytes, at + U_AT, at + BODY_AT);
     }
 
     private static long revision(byte[] bytes, int at) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         if (isDated(bytes, at)) {
-            long high = in.getInt(at) & (DATED_WITHDRAWAL - 1);
+            long high = in.getInt(at) & (DATED_UNSEALED - 1);
             return high << LOW_BITS | in.getLong(at + DEPOSIT_AT) >>> DEPOSIT_BITS;
         }
         return bytes[at] == COUNTED ? in.getChar(at + REVISION_AT) : 0;
@@ -271,7 +289,11 @@ public record Entries(byte[] bytes) {
         if (!Money.inRange(deposit)) {
             throw malformed(at, "has a deposit outside 0 to 2^53 cents");
         }
-        if (kind == WITHDRAWAL
+        if (affirms(bytes, at)) {
+            if (!isZero(bytes, at + BODY_AT, at + SIGNATURE_AT)) {
+                throw malformed(at, "is an affirmation, so must have no ciphertext");
+            }
+        } else if (kind == WITHDRAWAL
                 && (deposit != 0
                         || isZero(bytes, at + REPLACES_AT, at + U_AT)
                         || !isZero(bytes, at + U_AT, at + SIGNATURE_AT))) {

@@ -60,6 +60,18 @@ public record Sealer(Cluster cluster, Digest auction) {
         return sign(out.array(), List.of(bidder));
     }
 
+    /**
+     * Overrides a bid's earlier changes, and lets it stand as it was sealed in {@code slot}, with that rank.
+     *
+     * @param deposit that slot's
+     * @param change must be dated
+     */
+    public Entries affirmation(Bidder bidder, int lot, Digest slot, Money deposit, Change change) {
+        ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
+        Entries.putHeader(out, true, lot, bidder.key().verifyingKey(), deposit, Optional.of(change));
+        return sign(out.put(slot.bytes()).array(), List.of(bidder));
+    }
+
     /** Seals one reserve for each lot, in the listing's order. */
     public List<Ciphertext> reserves(List<Money> reserves, RandomGenerator random) {
         List<byte[]> plaintexts = reserves.stream().map(Amounts::encode).toList();

@@ -38,7 +38,7 @@ public final class Chunk {
         }
 
         void entry(Entries entries, int index, int shard, boolean wellSigned) {
-            if (wellSigned && !entries.isWithdrawal(index)) {
+            if (wellSigned && entries.isSealed(index)) {
                 add(Labels.bid(entries.slot(auction, shard, index)), entries.ciphertext(index));
             }
             size++;

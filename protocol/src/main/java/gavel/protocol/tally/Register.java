@@ -49,6 +49,7 @@ public final class Register {
     private final BitSet naming = new BitSet();
 
     private final BitSet withdrawals = new BitSet();
+    private final BitSet affirmations = new BitSet();
 
     private final int[] rows;
     private final int[][] blocksByLot;
@@ -168,11 +169,25 @@ public final class Register {
 
     Change change(int number) {
         Copies.Copy copy = copies.get(number);
-        return entriesByLane
-                .get(copy.lane())
-                .get(copy.batch())
-                .change(copy.index())
-                .orElseThrow();
+        return entries(copy).change(copy.index()).orElseThrow();
+    }
+
+    IntStream affirmations() {
+        return affirmations.stream();
+    }
+
+    boolean isAffirmation(int number) {
+        return affirmations.get(number);
+    }
+
+    /** The number of the slot that an affirmation lets stand, or {@link SlotTable#ABSENT}. */
+    int affirmed(int number) {
+        Copies.Copy copy = copies.get(number);
+        return find(entries(copy).affirms(copy.index()).orElseThrow());
+    }
+
+    private Entries entries(Copies.Copy copy) {
+        return entriesByLane.get(copy.lane()).get(copy.batch());
     }
 
     /** The slots that are changes, in the order of their filing. */
@@ -241,6 +256,8 @@ public final class Register {
         }
         if (entries.isWithdrawal(index)) {
             withdrawals.set(number);
+        } else if (!entries.isSealed(index)) {
+            affirmations.set(number);
         }
     }
 

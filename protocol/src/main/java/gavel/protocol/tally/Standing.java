@@ -10,8 +10,8 @@ public enum Standing {
     UNFUNDED,
     /** A bid that its account withdrew or replaced. */
     WITHDRAWN,
-    /** A withdrawal that took its bid out. */
+    /** A withdrawal that took its bid out, or an affirmation that let it stand. */
     APPLIED,
-    /** A change that came second with its revision, or a withdrawal that was overridden or had no bid to take out. */
+    /** A change that came second with its revision, or a withdrawal or affirmation that was overridden or had no bid to act on. */
     VOID
 }

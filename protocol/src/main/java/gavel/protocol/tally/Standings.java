@@ -5,6 +5,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
+import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *       named bid may rank earlier or later, or be missing.
  *   <li>A replacement is judged with the deposit freed that it would take the place of. If it is unfunded, it has
  *       changed nothing.
+ *   <li>An affirmation is judged as a replacement. If it stands, the bid that it affirms does so in its place.
  * </ul>
  *
  * <p>An account has one key in an auction, and no rule looks beyond one account. If its funds cover every deposit under
@@ -65,6 +67,7 @@ public final class Standings {
                 .filter(slot -> !funds.judgedKeys.get(cut.key(slot)))
                 .toArray()));
         funds.overrideEarlierRevisions();
+        cut.affirmations().forEach(this::affirm);
     }
 
     Register register() {
@@ -204,6 +207,27 @@ public final class Standings {
                 }
             });
         }
+    }
+
+    /** No deposit moves here, since the affirmation has taken at least its bid's. */
+    private void affirm(int slot) {
+        int bid = register.affirmed(slot);
+        if (standing(slot) == Standing.FUNDED && mayAffirm(slot, bid)) {
+            set(bid, Standing.FUNDED);
+            set(slot, Standing.APPLIED);
+        } else if (standing(slot) == Standing.FUNDED || standing(slot) == Standing.WITHDRAWN) {
+            set(slot, Standing.VOID);
+        }
+    }
+
+    private boolean mayAffirm(int slot, int bid) {
+        Digest original = register.change(slot).original();
+        return isBidOf(register.key(slot), bid)
+                && !register.isAffirmation(bid)
+                && register.depositCents(bid) <= register.depositCents(slot)
+                && (register.slot(bid).equals(original)
+                        || (register.isChange(bid)
+                                && register.change(bid).original().equals(original)));
     }
 
     private long revision(int slot) {

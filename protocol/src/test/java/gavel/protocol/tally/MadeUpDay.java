@@ -50,9 +50,28 @@ final class MadeUpDay {
             long revision,
             boolean withdrawal,
             boolean signed,
-            Digest slot) {
+            Digest slot,
+            Optional<Digest> affirms) {
+        Entry(
+                int account,
+                int lot,
+                long deposit,
+                long amount,
+                Optional<Digest> replaces,
+                long revision,
+                boolean withdrawal,
+                boolean signed,
+                Digest slot) {
+            this(account, lot, deposit, amount, replaces, revision, withdrawal, signed, slot, Optional.empty());
+        }
+
+        /** This change with no amount of its own. It must be dated. */
+        Entry affirming(Entry bid) {
+            return new Entry(account, lot, deposit, -1, replaces, revision, false, signed, slot, Optional.of(bid.slot));
+        }
+
         Entry copy(boolean wellSigned) {
-            return new Entry(account, lot, deposit, amount, replaces, revision, withdrawal, wellSigned, slot);
+            return new Entry(account, lot, deposit, amount, replaces, revision, withdrawal, wellSigned, slot, affirms);
         }
     }
 
@@ -188,11 +207,12 @@ final class MadeUpDay {
             Entry entry = run.get(i);
             Entries.putHeader(
                     bytes.position(i * Entries.SIZE),
-                    entry.withdrawal(),
+                    entry.withdrawal() || entry.affirms().isPresent(),
                     entry.lot(),
                     key(entry.account()),
                     new Money(entry.deposit()),
                     entry.replaces().map(original -> new Change(original, entry.revision())));
+            entry.affirms().ifPresent(bid -> bytes.put(bid.bytes()));
             entry.slot().write(slots, i * Digest.SIZE);
             signed.set(i, entry.signed());
         }

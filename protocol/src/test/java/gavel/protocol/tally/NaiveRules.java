@@ -118,6 +118,22 @@ final class NaiveRules {
         return effective.stream().anyMatch(other -> areRivals(entry, other) && other.revision() > entry.revision());
     }
 
+    private boolean isOut(Entry entry) {
+        return named(entry.account(), entry.slot()) || isOverridden(entry);
+    }
+
+    private boolean affirms(Entry change, Entry bid) {
+        return change.affirms().equals(Optional.of(bid.slot()))
+                && effective.contains(change)
+                && !isOut(change)
+                && bid.account() == change.account()
+                && wellSigned(bid)
+                && !bid.withdrawal()
+                && bid.affirms().isEmpty()
+                && bid.deposit() <= change.deposit()
+                && (change.replaces().equals(Optional.of(bid.slot())) || areRivals(change, bid));
+    }
+
     private Status status(Entry entry) {
         if (!wellSigned(entry)) {
             return Status.BAD_SIGNATURE;
@@ -132,10 +148,17 @@ final class NaiveRules {
                             && !bid.withdrawal());
             return hit && effective.contains(entry) && !isOverridden(entry) ? Status.APPLIED : Status.VOID;
         }
-        if (named(entry.account(), entry.slot()) || isOverridden(entry)) {
+        if (entry.affirms().isPresent()) {
+            if (counted.stream().anyMatch(bid -> affirms(entry, bid.entry()))) {
+                return Status.APPLIED;
+            }
+            return unfunded.contains(entry) && !isOut(entry) ? Status.UNFUNDED : Status.VOID;
+        }
+        boolean affirmed = effective.stream().anyMatch(change -> affirms(change, entry));
+        if (!affirmed && isOut(entry)) {
             return Status.WITHDRAWN;
         }
-        if (!effective.contains(entry)) {
+        if (!affirmed && !effective.contains(entry)) {
             return unfunded.contains(entry) ? Status.UNFUNDED : Status.VOID;
         }
         if (entry.amount() < 0) {

@@ -89,6 +89,19 @@ class RulesTest {
     }
 
     @Test
+    void anAffirmedBidOutlastsEarlierChangesAndKeepsItsRankInATie() {
+        Entry kept = bid(0, 60, 20);
+        Entry raised = revised(Change.MAX_COUNTED + 1, replacement(kept, 90, 30));
+        Entry affirmation =
+                revised(Change.MAX_COUNTED + 2, replacement(kept, 60, 0)).affirming(kept);
+        Entry rival = bid(4, 60, 20);
+        assertThat(statuses(DAY, List.of(kept, rival, affirmation, raised)))
+                .containsExactly(Status.WON, Status.LOST, Status.APPLIED, Status.WITHDRAWN);
+        assertThat(statuses(DAY, List.of(kept, rival, raised, affirmation)))
+                .containsExactly(Status.WON, Status.LOST, Status.WITHDRAWN, Status.APPLIED);
+    }
+
+    @Test
     void nothingIsUnfundedInAnyOrderIfTheLastWordsFitTheFunds() {
         Entry gone = bid(0, 100, 30);
         Entry lowered = bid(0, 90, 29);
@@ -302,6 +315,9 @@ class RulesTest {
                     withdrawal,
                     signed,
                     MadeUpDay.slot(dice)));
+            if (kind == 2 && Change.isDate(entries.getLast().revision())) {
+                entries.add(entries.removeLast().affirming(other.orElseThrow()));
+            }
         }
         Collections.shuffle(entries, dice);
         return entries.subList(0, count - count / 10);
