@@ -38,9 +38,6 @@ now goes by the earlier tries.
 | Put withdrawals above all replacements | a held withdrawal would take out a later, confirmed replacement |
 | Compare before sealing | a round trip before every change, and nothing in an outage or the last moments |
 
-Asking for what already stands sends nothing, so it overrides no unsent change of another copy. Sealing a price anew would cost the rank that an unchanged row is promised.
-Sealing a withdrawal anew each time has not been tried, and would take room for every repeat of a file.
-
 **Cost.** A process asks seven validators for the time before its first change, and
 at most once a minute after that. Bidding again on a lot after a withdrawal takes one more entry and one more round trip, after the new bid's receipt.
 
