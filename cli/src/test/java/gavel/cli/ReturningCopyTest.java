@@ -83,6 +83,15 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void noBidIsSaidToStandOnTheWordOfValidatorsThatMayHaveMissedACancellation() throws IOException {
+        open("stale");
+        ok("bid place north 100");
+        assertThat(List.of("bid list", "bid place north 100"))
+                .map(line -> weather.withStaleStages(() -> run(line)).exit())
+                .containsOnly(Exit.UNAVAILABLE.code());
+    }
+
+    @Test
     void theBidIsThenListedAsWithdrawn() throws IOException {
         overriddenFromAStandby("listed");
         resend();

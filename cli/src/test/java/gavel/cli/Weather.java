@@ -115,6 +115,18 @@ final class Weather implements SocketWatcher {
         }
     }
 
+    /** They answer everything, and say of an auction's stage that they hear no quorum. */
+    <T> T withStaleStages(Supplier<T> work) {
+        return failing(
+                request -> {
+                    if (request.address().matches("/v1/auctions/[^/]*")) {
+                        request.markWithoutQuorum();
+                    }
+                    return false;
+                },
+                work);
+    }
+
     /** They answer no question for a receipt. */
     <T> T withFailingLookups(Supplier<T> work) {
         return failing(request -> request.address().contains(RECEIPTS), work);

@@ -76,7 +76,8 @@ public final class Bidding {
     public CompletableFuture<List<Fate>> lookUp(Entries entries) {
         return Paging.inRuns(entries.count(), Limits.SLOTS, (from, to) -> {
             Entries run = entries.slice(from, to);
-            Call call = Call.post(Urls.receipts(auction), errands.slots(run));
+            Call call = Call.post(Urls.receipts(auction), errands.slots(run))
+                    .answeredIn(HttpErrands.mostBytes(run.count()));
             return Futures.map(
                     new Inquiry<>(client, shard, call, reply -> errands.receipts(run, reply.as(Answers.class)))
                             .agreed(_ -> true),
@@ -93,7 +94,11 @@ public final class Bidding {
 
     /** One request to one validator, with no retry. The answers are that validator's word, unverified. */
     public CompletableFuture<Answers> post(int validator, Entries entries) {
-        return client.call(validator, shard, Call.post(Urls.entries(auction), entries.bytes()))
+        return client.call(
+                        validator,
+                        shard,
+                        Call.post(Urls.entries(auction), entries.bytes())
+                                .answeredIn(HttpErrands.mostBytes(entries.count())))
                 .thenApply(reply -> reply.as(Answers.class));
     }
 

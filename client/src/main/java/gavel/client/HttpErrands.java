@@ -6,6 +6,7 @@ import gavel.client.net.Links;
 import gavel.client.net.Reply;
 import gavel.client.policy.Errands;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
@@ -23,6 +24,12 @@ import java.util.stream.IntStream;
 
 /** Does what the bid policy asks, over the real connections and on the process's workers, and answers on the client's loop. */
 final class HttpErrands implements Errands {
+    /** More than a path and a certificate of its own take, in the largest cluster. */
+    private static final int MOST_BYTES_PER_ANSWER = 8 << 10;
+
+    /** A longer reply is rare, and a liar's could hold the loop up. */
+    private static final int MOST_BYTES_ON_LOOP = 256 << 10;
+
     private final Client client;
     private final Links links;
     private final Digest auction;
@@ -58,7 +65,8 @@ final class HttpErrands implements Errands {
     public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
         Link link = links.to(validator);
         link.submit(
-                Call.post(withinNs == 0 ? url : url + "?withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries),
+                Call.post(withinNs == 0 ? url : url + "?withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries)
+                        .answeredIn(mostBytes(entries.length / Entries.SIZE)),
                 listener::onNotice,
                 reply -> read(reply, listener),
                 _ -> listener.onFailure(link.isOpen()));
@@ -80,6 +88,11 @@ final class HttpErrands implements Errands {
     @Override
     public void examine(Entries entries, Consumer<List<Optional<Reason>>> then) {
         var _ = client.flaws().of(auction, shard, entries).thenAcceptAsync(then, links.loop());
+    }
+
+    /** Of an honest reply about so many entries. */
+    static int mostBytes(int entries) {
+        return (1 + Math.min(entries, Limits.ENTRIES)) * MOST_BYTES_PER_ANSWER;
     }
 
     byte[] slots(Entries entries) {
@@ -105,14 +118,22 @@ final class HttpErrands implements Errands {
         return fates;
     }
 
-    private static void read(Reply reply, Listener listener) {
-        Answers answers;
-        try {
-            answers = reply.as(Answers.class);
-        } catch (MalformedException e) {
-            listener.onFailure(false);
-            return;
+    private void read(Reply reply, Listener listener) {
+        if (reply.body().length <= MOST_BYTES_ON_LOOP) {
+            decode(reply, listener).run();
+        } else {
+            var _ = CompletableFuture.supplyAsync(() -> decode(reply, listener))
+                    .thenAcceptAsync(Runnable::run, links.loop());
         }
-        listener.onAnswers(answers);
+    }
+
+    /** Returns what the loop must then do. */
+    private static Runnable decode(Reply reply, Listener listener) {
+        try {
+            Answers answers = reply.as(Answers.class);
+            return () -> listener.onAnswers(answers);
+        } catch (MalformedException e) {
+            return () -> listener.onFailure(false);
+        }
     }
 }

@@ -20,7 +20,8 @@ import java.util.function.Predicate;
 
 /**
  * Puts one question to as few validators as will settle it. An answer that carries its own proof takes one validator.
- * Any other, a refusal included, takes the same word from 2q - n, which is more than may lie.
+ * Any other, a refusal included, takes the same word from 2q - n, which is more than may lie. Validators that hear no
+ * quorum count only once there is nobody else to ask.
  */
 final class Inquiry<T> {
     /** How long a long poll stays with one validator, and so the longest that a silent one can delay a reader. */
@@ -76,7 +77,9 @@ final class Inquiry<T> {
         final List<Integer> unasked = new ArrayList<>();
         final Map<Object, List<T>> answers = new HashMap<>();
         final Map<Refusal, Integer> refusals = new HashMap<>();
-        boolean withoutQuorum;
+        /** Those of them whose validators hear a quorum. */
+        final Map<Object, List<T>> current = new HashMap<>();
+
         int flying;
         int overdue;
         int heard;
@@ -159,10 +162,8 @@ final class Inquiry<T> {
         if (result.isDone()) {
             return;
         }
-        List<T> alike = round.answers.values().stream()
-                .max(Comparator.comparingInt(List::size))
-                .orElse(List.of());
-        int agreeing = alike.size();
+        List<T> current = most(round.current);
+        int agreeing = current.size();
         int refusing = round.refusals.values().stream().max(Integer::compare).orElse(0);
         int needed = agreeing < overlap ? overlap : 2 * overlap - 1;
         int wanted = isProof.isPresent() && round.heard <= 1 && agreeing == 0
@@ -174,11 +175,13 @@ final class Inquiry<T> {
         boolean stale = System.nanoTime() - round.startNs > LONGEST.toNanos();
         boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
         // Without a quorum too few may be up for any answers to suffice, and the caller is told so.
-        if ((makingDo || round.withoutQuorum)
-                && agreeing >= overlap
-                && round.unasked.isEmpty()
-                && round.overdue == round.flying) {
-            settle(round, alike);
+        boolean allHeard = round.unasked.isEmpty() && round.overdue == round.flying;
+        boolean lacksQuorum = !round.current.equals(round.answers);
+        if (allHeard && makingDo && agreeing >= overlap) {
+            result.complete(List.copyOf(current));
+        } else if (allHeard && lacksQuorum && most(round.answers).size() >= overlap) {
+            client.countAnswerWithoutQuorum();
+            result.complete(List.copyOf(most(round.answers)));
         } else if (hopeless && round.archived >= overlap) {
             result.completeExceptionally(new ClusterException(
                     true, "the auction's bids are archived; ask an administrator to bring them back"));
@@ -256,20 +259,21 @@ final class Inquiry<T> {
         Object claimed = claim.apply(answer);
         return () -> {
             asked.heard++;
-            asked.withoutQuorum |= reply.withoutQuorum();
-            List<T> alike = asked.answers.computeIfAbsent(claimed, _ -> new ArrayList<>());
-            alike.add(answer);
-            if (alike.size() >= overlap && suffice.test(alike)) {
-                settle(asked, alike);
+            asked.answers.computeIfAbsent(claimed, _ -> new ArrayList<>()).add(answer);
+            if (!reply.withoutQuorum()) {
+                List<T> alike = asked.current.computeIfAbsent(claimed, _ -> new ArrayList<>());
+                alike.add(answer);
+                if (alike.size() >= overlap && suffice.test(alike)) {
+                    result.complete(List.copyOf(alike));
+                }
             }
         };
     }
 
-    private void settle(Round asked, List<T> alike) {
-        if (asked.withoutQuorum && !result.isDone()) {
-            client.countAnswerWithoutQuorum();
-        }
-        result.complete(List.copyOf(alike));
+    private List<T> most(Map<Object, List<T>> answers) {
+        return answers.values().stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
     }
 
     private String failure() {

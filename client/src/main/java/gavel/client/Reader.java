@@ -80,15 +80,9 @@ public final class Reader {
                 .agreed(_ -> true);
     }
 
-    /** The time by the validators' clocks: the middle one of 2q - n. It is a guide, and nothing proves it. */
+    /** The time by the validators' clocks, as {@link ClusterClock} has it. */
     public CompletableFuture<Long> clockNs() {
-        return Futures.map(
-                inquire(
-                                0,
-                                Call.get(Urls.STATUS),
-                                reply -> reply.as(Status.class).clockNs() - Times.nowNs())
-                        .agreed(_ -> true),
-                aheadNs -> Times.nowNs() + aheadNs.stream().sorted().toList().get(aheadNs.size() / 2));
+        return Futures.map(client.clock().aheadNs(), aheadNs -> Times.nowNs() + aheadNs);
     }
 
     /** The cluster that this one has handed over to, if it has. */

@@ -6,6 +6,7 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.net.Frames;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
@@ -17,6 +18,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import io.netty.buffer.Unpooled;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.security.SecureRandom;
@@ -65,6 +67,18 @@ class BiddingTest extends OnScriptedCluster {
     @EnumSource
     void theMostLiarsCannotLoseABid(Lie lie) {
         assertReceiptDespite(asked -> lie.answer.accept(this, asked));
+    }
+
+    @Test
+    void aReplyThatIsTooLongForItsEntriesIsNotRead() {
+        CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+        assertReceiptDespite(asked -> {
+            var _ = asked.channel().closeFuture().addListener(_ -> hungUp.complete(true));
+            var _ = asked.channel()
+                    .writeAndFlush(Unpooled.wrappedBuffer(
+                            new Frames.ReplyHead(asked.head().id(), 32 << 20, 200, false).bytes()));
+        });
+        assertThat(hungUp).succeedsWithin(Duration.ofSeconds(10));
     }
 
     @ParameterizedTest

@@ -77,6 +77,16 @@ class ReaderTest extends OnScriptedCluster {
         };
         assertThat(Duration.ofNanos(network.client().clock().aheadNs().join()).abs())
                 .isLessThan(Duration.ofMinutes(30));
+        assertThat(Duration.ofNanos(reader.clockNs().join() - Times.nowNs()).abs())
+                .isLessThan(Duration.ofMinutes(30));
+    }
+
+    @Test
+    void norSayThatThereIsNoQuorum() {
+        lieFirst(asked -> asked.replyWithoutQuorum(TRUE), asked -> asked.reply(TRUE));
+        Client client = network.client();
+        assertThat(client.reader().auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
+        assertThat(client.answersWithoutQuorum()).isZero();
     }
 
     /** Each claims to be validator 1. */

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The API's requests and replies without HTTP, for a TLS connection that has chosen {@link #PROTOCOL}. Each is a head
@@ -28,7 +29,6 @@ public final class Frames {
     public static final int NO_BODY = -1;
 
     private static final int MOST_TEXT_BYTES = 8 << 10;
-    private static final int MOST_REPLY_BYTES = 64 << 20;
 
     private Frames() {}
 
@@ -78,13 +78,14 @@ public final class Frames {
         private static final int BYTES = 11;
 
         /** Takes nothing from {@code in} until the body is there too. */
-        public static Optional<ReplyHead> read(ByteBuf in) throws ProtocolException {
+        public static Optional<ReplyHead> read(ByteBuf in, IntUnaryOperator mostBytesById) throws ProtocolException {
             if (in.readableBytes() < BYTES) {
                 return Optional.empty();
             }
             int bodyBytes = in.getInt(in.readerIndex() + 4);
-            if (bodyBytes < 0 || bodyBytes > MOST_REPLY_BYTES) {
-                throw new ProtocolException("a reply of more than " + MOST_REPLY_BYTES + " bytes");
+            int mostBytes = mostBytesById.applyAsInt(in.getInt(in.readerIndex()));
+            if (bodyBytes < 0 || bodyBytes > mostBytes) {
+                throw new ProtocolException("a reply of more than " + mostBytes + " bytes");
             }
             return in.readableBytes() < BYTES + bodyBytes
                     ? Optional.empty()

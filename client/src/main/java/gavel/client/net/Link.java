@@ -134,6 +134,11 @@ public final class Link {
         open.flush();
     }
 
+    private int mostReplyBytes(int id) {
+        Request request = unanswered.get(id);
+        return request == null ? 0 : request.call().mostReplyBytes();
+    }
+
     private void received(Frames.ReplyHead head, byte[] body) {
         boolean notice = head.status() == Frames.NOTICE;
         Request request = unanswered.get(head.id());
@@ -190,7 +195,7 @@ public final class Link {
                 in.skipBytes(in.readableBytes());
                 return;
             }
-            Optional<Frames.ReplyHead> head = Frames.ReplyHead.read(in);
+            Optional<Frames.ReplyHead> head = Frames.ReplyHead.read(in, Link.this::mostReplyBytes);
             if (head.isPresent()) {
                 byte[] body = new byte[head.get().bodyBytes()];
                 in.readBytes(body);

@@ -57,6 +57,8 @@ final class Comparisons {
     private final NextAnswer<Outcome> answers = new NextAnswer<>();
     private volatile @Nullable SigningKey key;
     private volatile boolean wasWhole;
+    /** The client's answers without a quorum when the stage was last heard from one. */
+    private volatile long staleAnswers;
 
     Comparisons(Trader trader, AuctionStage stage, BidStore store, Lookups lookups) {
         this.trader = trader;
@@ -133,7 +135,7 @@ final class Comparisons {
         } catch (ClusterException e) {
             return new Outcome(Optional.of(e));
         }
-        Outcome outcome = new Outcome(found.shortfall());
+        Outcome outcome = new Outcome(found.shortfall().or(this::doubtOfTheStage));
         lookups.receiptsIfAny(store.locked(() -> {
             List<Sealed> added = store.found(named);
             // The other copy cannot have seen these, so nobody has allowed both. A receipt releases one.
@@ -152,6 +154,22 @@ final class Comparisons {
             wasWhole = true;
         }
         return outcome;
+    }
+
+    /** Validators list the entries of a cancelled auction too, and those that hear no quorum may have called it open. */
+    private Optional<ClusterException> doubtOfTheStage() {
+        long before = trader.client().answersWithoutQuorum();
+        try {
+            if (before != staleAnswers
+                    && !stage.update().hasEnded()
+                    && trader.client().answersWithoutQuorum() != before) {
+                return Optional.of(new ClusterException(false, "the validators that answered hear no quorum"));
+            }
+        } catch (ClusterException e) {
+            return Optional.of(e);
+        }
+        staleAnswers = before;
+        return Optional.empty();
     }
 
     /** Validators refuse every key but the one that the auction takes. */
