@@ -112,9 +112,12 @@ class ClientPolicyTest {
         assertThat(rush.waitMs(1, -6_000, END_MS)).isLessThan(400);
     }
 
-    @Test
-    void aClusterThatTurnsVerySlowTakesFewOfTheCopies() {
-        Rush rush = run(-1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
+    /** The last bids are sent 400 ms before the close, which is about the usual wait here, so receipts may follow it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 4, 7})
+    void aClusterThatTurnsVerySlowTakesFewOfTheCopies(long seed) {
+        Rush rush = runPastTheClose(seed, -1_600, it -> it.at(-1_400, () -> it.network.change(slow(60))));
+        assertThat(rush.waitMs(1, -1_600, END_MS)).isLessThan(700);
 
         assertThat(rush.waitMs(0.5, -1_400, END_MS)).isGreaterThan(300);
         assertThat(rush.takenForEachBid()).isLessThan(1.1);
@@ -141,6 +144,12 @@ class ClientPolicyTest {
     }
 
     private static Rush run(long seed, long fromMs, Consumer<Rush> faults) {
+        Rush rush = runPastTheClose(seed, fromMs, faults);
+        assertThat(rush.openAtTheClose()).isZero();
+        return rush;
+    }
+
+    private static Rush runPastTheClose(long seed, long fromMs, Consumer<Rush> faults) {
         Rush rush = new Rush(seed);
         faults.accept(rush);
         rush.run(fromMs);

@@ -92,6 +92,7 @@ final class Rush implements SimulatedClient.Front {
     private final List<Sent> sent = new ArrayList<>();
     private final List<Asked> asked = new ArrayList<>();
     private final List<Long> taken = new ArrayList<>();
+    private int fates;
 
     Rush(long seed) {
         dice = new Dice(seed);
@@ -126,7 +127,7 @@ final class Rush implements SimulatedClient.Front {
         agenda.at(timeNs(atMs), action);
     }
 
-    /** Bids from {@code fromMs} until 400 ms before the close, and runs until the close is past. */
+    /** Bids from {@code fromMs} until 400 ms before the close, and runs until each bid has its fate. */
     void run(long fromMs) {
         int count = (int) ((-400 - fromMs) * BIDS_A_SECOND / 1000);
         Sealer.Draft draft =
@@ -140,6 +141,7 @@ final class Rush implements SimulatedClient.Front {
             agenda.at(dueNs, () -> {
                 witness.auctions().getFirst().sent(new Bid(sale.id(), 0, entry, true, true, Market.DEPOSIT.cents()));
                 var _ = dice.pick(clients).send(entry).getFirst().thenAccept(fate -> {
+                    fates++;
                     if (fate instanceof Fate.Acknowledged) {
                         sent.set(position, new Sent(dueNs, Optional.of(agenda.nowNs() - dueNs)));
                     }
@@ -147,10 +149,22 @@ final class Rush implements SimulatedClient.Front {
             });
         }
         runUntil(timeNs(-1));
+        while (fates < count && agenda.step(Long.MAX_VALUE)) {
+            // A receipt can follow the close.
+        }
     }
 
     long missed() {
         return sent.stream().filter(bid -> bid.waitNs().isEmpty()).count();
+    }
+
+    /** The bids that had no receipt when bidding closed. */
+    long openAtTheClose() {
+        return sent.stream()
+                .filter(bid -> bid.waitNs()
+                        .filter(waitNs -> bid.dueNs() + waitNs <= timeNs(-1))
+                        .isEmpty())
+                .count();
     }
 
     /** The wait in ms that this share of the bids due in a span did not exceed. */

@@ -99,7 +99,9 @@ public final class AuctionWatch {
         return copies().stream().map(Copy::bid).toList();
     }
 
+    /** It need not be one that the sale was made with. */
     public void sent(Bid bid) {
+        byLeaf.putIfAbsent(bid.leaf(), bid);
         slotSentAtNs.putIfAbsent(bid.slot(), agenda.nowNs());
     }
 
