@@ -14,6 +14,15 @@ No bid is lost or miscounted, and the entries come out of the account's room lik
 | count entries before their signatures are checked | A liar could put a rival's key on junk, and shut that account out |
 | leave the surplus out at the tally | Those bids have receipts |
 
-Each trades a limit that is passed for a valid bid that is lost, which is worse.
+The second was built, in two forms. Both passed the test below.
+
+| attempt | how it failed |
+| --- | --- |
+| 20 entries a round while the count is over 500 ms old | A validator that has counted all that it has heard of takes its count for fresh, and still took 9,523. With counts 3 s late, an account got only 60,060 entries in 1,000 s |
+| 20 entries a round, always | In the simulated rush, one trader with 530 bids a second missed 103 and 106 of 1,113. With 7 validators gone it missed 276 and 302. It misses none now |
+
+No check can close the gap between a validator's last look and its batch, since it may stand still there while the others fill the limit. Only the voters could, and they do not know whose entries are well signed.
+
+Each remedy trades a limit that is passed for a valid bid that is lost, which is worse.
 
 **Test.** `UncountedEntriesTest.aValidatorThatHasCountedNothingAddsNothingToAnAccountThatTheOthersHaveFilled` is expected to fail.
