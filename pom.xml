@@ -157,8 +157,8 @@
         <version>3.5.6</version>
         <configuration>
           <argLine>${jvm.flags}</argLine>
-          <!-- Test classes run side by side, one for every eight cores, since some start whole clusters. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Test classes run side by side, one for every five cores, since some start whole clusters. -->
+          <forkCount>0.2C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
