@@ -10,6 +10,9 @@ The same followed from a promise past an owner's 32 lanes, or past its room for 
 **Fix.** `SpareBatches` keeps such a batch on disk alone. The process serves it, names it to later starts, and votes for no rival of it.
 It is fetched only after the peers have had 2 s to show that it is not owed, so a liar's bare word plants none while 13 honest peers answer. An owner has room for what all the peers can hold of it.
 
+**On separate processes.** One validator of four was patched to give each peer another batch, and then killed. A peer that restarted was ready 2.4 s after it began to vote.
+With the fetching of spare batches taken out, it was still unready after 45 s.
+
 **Cost.** Up to 450 MB of disk for each liar in an auction, and one more check before a vote.
 
 ## Still open: too many claims
