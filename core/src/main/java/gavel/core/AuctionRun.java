@@ -148,15 +148,8 @@ final class AuctionRun {
     }
 
     void onMessage(int sender, LaneMessage message) {
-        if (!lanes.affords(sender, message)) {
-            return;
-        }
-        switch (message) {
-            case LaneMessage.Sealed sealed -> closing.onSealed(sender, sealed.report());
-            case LaneMessage.ProposeCut proposed -> closing.onProposal(sender, proposed.cut());
-            case LaneMessage.AttestCut attested -> closing.onAttested(sender, attested);
-            case LaneMessage.Attested(var proof) -> closing.onProof(proof);
-            default -> lanes.onMessage(sender, message);
+        if (lanes.affords(sender, message)) {
+            closing.onMessage(sender, message, lanes::onMessage);
         }
     }
 

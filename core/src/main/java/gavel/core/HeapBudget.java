@@ -94,11 +94,6 @@ final class HeapBudget {
             }
 
             @Override
-            public int spare() {
-                return Math.max(0, left()) + Limits.slackIn(self.host().heapBytes());
-            }
-
-            @Override
             public Rooms rooms() {
                 return rooms;
             }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,20 @@ public final class Closing {
         }
     }
 
+    /** Takes a message of the close, and passes on any other. */
+    public void onMessage(int sender, LaneMessage message, BiConsumer<Integer, LaneMessage> others) {
+        switch (message) {
+            case LaneMessage.Sealed it -> onSealed(sender, it.report());
+            case LaneMessage.ProposeCut it -> onProposal(sender, it);
+            case LaneMessage.AttestCut it -> onAttested(sender, it);
+            case LaneMessage.Attested it -> onProof(it.proof());
+            case LaneMessage.AskBacks it when !finished -> cutMaker.onAskBacks(sender, it.statements());
+            case LaneMessage.Backs it when !finished -> cutMaker.onBacks(sender, it);
+            case LaneMessage.AskBacks _, LaneMessage.Backs _ -> {}
+            default -> others.accept(sender, message);
+        }
+    }
+
     public void onSealed(int sender, Report report) {
         if (!finished
                 && report.claims().points().size()
@@ -126,9 +141,11 @@ public final class Closing {
         }
     }
 
-    public void onProposal(int sender, Cut cut) {
-        if (!finished) {
-            cutMaker.onProposal(sender, cut);
+    /** An honest cut has its maker's tips and the reports' points. */
+    public void onProposal(int sender, LaneMessage.ProposeCut proposed) {
+        int validators = self.cluster().size();
+        if (!finished && proposed.cut().points().size() <= (validators + 1) * Limits.pointsInAReport(validators)) {
+            cutMaker.onProposal(sender, proposed);
         }
     }
 

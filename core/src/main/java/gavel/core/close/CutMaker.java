@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Makes a shard's cut out of its reports, and attests the peers'. Every process does both, sealed or not, so no one of
@@ -29,10 +30,11 @@ final class CutMaker {
     /** How many retries a process that does not go first lets pass, once it has a quorum of reports. */
     private static final int RETRIES_HELD_BACK = 2;
 
-    private record Reported(Report report, Tips.Backing backing) {}
+    /** A swollen cut goes out only once in so many retries as it has this many points, or it would fill every link. */
+    private static final int POINTS_PER_RETRY = 1024;
 
     /** A cut of this process. */
-    private record Proposal(Cut cut, Ballot ballot) {}
+    private record Proposal(Cut cut, List<LaneMessage.Backed> backed, Ballot ballot) {}
 
     /** A peer's cut, which this process has yet to attest. */
     private static final class Unattested {
@@ -64,6 +66,7 @@ final class CutMaker {
     private final SequencedMap<Digest, Proposal> proposals = new LinkedHashMap<>();
 
     private int heldBack;
+    private int retriesUnsent;
     private int retriesOfCut;
     private int retriesPerCut = 1;
     private boolean submitted;
@@ -80,19 +83,41 @@ final class CutMaker {
     void onReport(int sender, Report report) {
         Reported before = reports.get(sender);
         if (before == null || !before.report().claims().equals(report.claims())) {
-            reports.put(sender, new Reported(report, tips.backingOfReport(report.claims())));
+            reports.put(sender, new Reported(self, auction, report, tips.backingOfReport(report.claims())));
             unattested.values().forEach(waiting -> waiting.covers.remove(sender));
             advance();
         } else if (!before.report().vote().boots().equals(report.vote().boots())) {
             // It keeps its backing, which a liar could otherwise undo with each new boot.
-            reports.put(sender, new Reported(report, before.backing()));
+            before.signedAnew(report);
             advance();
         }
     }
 
-    void onProposal(int sender, Cut cut) {
+    void onAskBacks(int sender, List<Digest> statements) {
+        reports.values().stream()
+                .filter(reported -> statements.contains(reported.statement()))
+                .flatMap(reported -> reported.word().stream())
+                .distinct()
+                .forEach(word -> self.send(sender, word));
+    }
+
+    void onBacks(int sender, LaneMessage.Backs word) {
+        reports.values().forEach(reported -> reported.onWord(sender, word));
+    }
+
+    void onProposal(int sender, LaneMessage.ProposeCut proposed) {
+        if (!tips.areEndorsed(sender, proposed.backed())) {
+            return;
+        }
+        Cut cut = proposed.cut();
         Tips.Backing backing = tips.backingOfCut(cut);
         Optional.ofNullable(backingsOfCuts.put(sender, backing)).ifPresent(backing::continueFrom);
+        // Its maker holds the certificates of its own report anyway, so that one comes with nobody's word.
+        Stream<Cut> own = Stream.ofNullable(reports.get(sender))
+                .filter(reported -> reported.backing().isWhole())
+                .map(reported -> reported.report().claims());
+        backing.accept(Stream.concat(own, proposed.backed().stream().map(LaneMessage.Backed::points))
+                .toList());
         unattested.put(sender, new Unattested(cut, backing));
         advance();
     }
@@ -134,16 +159,31 @@ final class CutMaker {
             return;
         }
         heldBack = Math.max(0, heldBack - 1);
-        tips.makeRoom(reports.values().stream().map(Reported::backing).toList());
         reports.forEach((sender, reported) -> reported.backing().ask(sender));
         unattested.forEach((sender, waiting) -> waiting.backing.ask(sender));
-        if (hasProposed && !submitted) {
+        askForWord();
+        retriesOfCut += hasProposed ? 1 : 0;
+        if (hasProposed && !submitted && ++retriesUnsent > latestCut().points().size() / POINTS_PER_RETRY) {
+            retriesUnsent = 0;
             // Each cut stands for longer than the last, or liars could keep it changing faster than peers can check it.
-            if (++retriesOfCut >= retriesPerCut && makeCut()) {
+            if (retriesOfCut >= retriesPerCut && makeCut()) {
                 retriesOfCut = 0;
                 retriesPerCut = Math.min(2 * retriesPerCut, MOST_RETRIES_PER_CUT);
             }
             propose();
+        }
+    }
+
+    private void askForWord() {
+        for (int validator = 1; validator <= self.cluster().size() && !submitted; validator++) {
+            int asked = validator;
+            List<Digest> statements = reports.values().stream()
+                    .filter(reported -> reported.awaitsWordOf(asked))
+                    .map(Reported::statement)
+                    .toList();
+            if (!statements.isEmpty()) {
+                self.send(validator, new LaneMessage.AskBacks(auction, statements));
+            }
         }
     }
 
@@ -161,9 +201,8 @@ final class CutMaker {
      * another quorum than this process.
      */
     private boolean makeCut() {
-        List<Reported> backed = reports.values().stream()
-                .filter(reported -> reported.backing().isWhole())
-                .toList();
+        List<Reported> backed =
+                reports.values().stream().filter(Reported::canBeShown).toList();
         List<Report> usable = backed.stream().map(Reported::report).toList();
         List<Cut> claims = usable.stream().map(Report::claims).toList();
         if (!isQuorum(usable) || (!proposals.isEmpty() && claims.stream().allMatch(latestCut()::covers))) {
@@ -171,7 +210,10 @@ final class CutMaker {
         }
         Cut cut = tips.cutCovering(backed.stream().map(Reported::backing).toList());
         Digest statement = CutProof.statement(auction, cut);
-        proposals.putLast(statement, new Proposal(cut, new Ballot(self.cluster(), self.shard(), statement)));
+        List<LaneMessage.Backed> endorsed = backed.stream()
+                .flatMap(reported -> reported.endorsed().stream())
+                .toList();
+        proposals.putLast(statement, new Proposal(cut, endorsed, new Ballot(self.cluster(), self.shard(), statement)));
         if (proposals.size() > self.cluster().size()) {
             proposals.pollFirstEntry();
         }
@@ -183,7 +225,8 @@ final class CutMaker {
     }
 
     private void propose() {
-        self.broadcast(new LaneMessage.ProposeCut(auction, latestCut()));
+        self.broadcast(new LaneMessage.ProposeCut(
+                auction, latestCut(), proposals.lastEntry().getValue().backed()));
     }
 
     /** Says whether the cut is done with. If it is sound and was not attested, its proposer will ask again. */

@@ -38,7 +38,9 @@ final class Allowances {
             case LaneMessage.Vouch vouch -> vouch.heights().size();
             case LaneMessage.Certified certified -> certified.bundle().signatures() * Limits.SIGNATURE_COST;
             case LaneMessage.Sealed sealed -> cost(sealed.report().claims());
-            case LaneMessage.ProposeCut proposed -> cost(proposed.cut());
+            case LaneMessage.ProposeCut proposed -> Cut.MAX_LANES + proposed.points();
+            case LaneMessage.AskBacks ask -> ask.statements().size() * Limits.MESSAGE_COST;
+            case LaneMessage.Backs _ -> Limits.SIGNATURE_COST;
             case LaneMessage.Attested attested -> cost(attested.proof().cut());
             case LaneMessage.AskTips _, LaneMessage.Fetch _, LaneMessage.Batches _, LaneMessage.AttestCut _ -> 0;
         };

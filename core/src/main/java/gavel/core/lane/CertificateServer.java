@@ -11,7 +11,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -45,15 +48,28 @@ final class CertificateServer {
 
     /**
      * Sends the first few certificates from each of these batches up, and the tips of their lanes. A peer that needs more
-     * asks again from higher up. Says how many signatures that was.
+     * asks again from higher up. Past a message's worth of batches, it takes one for each further lane. Says how many signatures that was.
      */
     int sendFrom(int peer, List<LaneMessage.Height> batches) {
-        Map<Lane, Integer> lowest = new TreeMap<>(Comparator.comparing(Lane::id));
-        batches.forEach(
-                batch -> replica.find(batch.lane()).ifPresent(lane -> lowest.merge(lane, batch.number(), Math::min)));
+        long nowNs = self.host().monotonicNs();
+        if (!self.signatures().mayAnswer(peer, nowNs)) {
+            return 0;
+        }
+        Map<Lane, Set<Integer>> asked = new TreeMap<>(Comparator.comparing(Lane::id));
+        for (int i = 0; i < batches.size(); i++) {
+            int number = batches.get(i).number();
+            boolean isAmongTheFirst = i < most();
+            replica.find(batches.get(i).lane())
+                    .filter(lane -> isAmongTheFirst || !asked.containsKey(lane))
+                    .ifPresent(lane ->
+                            asked.computeIfAbsent(lane, _ -> new TreeSet<>()).add(number));
+        }
+        int numbers = asked.values().stream().mapToInt(Set::size).sum();
         List<BatchCertificate> certificates = new ArrayList<>();
-        lowest.forEach((lane, number) -> certificates.addAll(from(lane, number, Math.ceilDiv(most(), lowest.size()))));
-        return send(peer, certificates, false);
+        asked.forEach((lane, some) -> certificates.addAll(from(lane, some, Math.ceilDiv(most(), numbers))));
+        int signatures = send(peer, certificates, false);
+        self.signatures().answered(peer, signatures, nowNs);
+        return signatures;
     }
 
     /** Says how many signatures that was. */
@@ -68,13 +84,22 @@ final class CertificateServer {
         return signatures;
     }
 
-    private List<BatchCertificate> from(Lane lane, int number, int count) {
-        Stamps<BatchCertificate> earliest = new Stamps<>();
+    private List<BatchCertificate> from(Lane lane, Set<Integer> numbers, int count) {
+        Stamps<BatchCertificate> held = new Stamps<>();
         Stream.of(lane.certificates().all().stream(), ofReport.of(lane.id()), ofCut.of(lane.id()))
-                .flatMap(held -> held.filter(it -> it.number() >= number).limit(count))
-                .forEach(earliest::add);
-        lane.tip().filter(tip -> tip.number() >= number).ifPresent(earliest::add);
-        return List.copyOf(earliest.all());
+                .flatMap(certificates -> certificates)
+                .forEach(held::add);
+        Stamps<BatchCertificate> sent = new Stamps<>();
+        for (int number : numbers) {
+            Stream.iterate(
+                            held.of(number),
+                            Optional::isPresent,
+                            last -> held.of(last.orElseThrow().number() + 1))
+                    .limit(count)
+                    .forEach(certificate -> sent.add(certificate.orElseThrow()));
+            lane.tip().filter(tip -> tip.number() >= number).ifPresent(sent::add);
+        }
+        return List.copyOf(sent.all());
     }
 
     private int most() {

@@ -122,7 +122,7 @@ public final class Lanes {
 
     /** What the close needs to know of the lanes. */
     public Tips tips() {
-        return new Tips(replica, repair, inbox, heap, auction.get().listing().closeNs());
+        return new Tips(self, replica, repair, inbox, auction.get().listing().closeNs());
     }
 
     public Deposits deposits() {
@@ -197,6 +197,8 @@ public final class Lanes {
             case LaneMessage.Vouch vouch -> vouchers.onVouch(sender, vouch);
             case LaneMessage.Fetch _,
                     LaneMessage.Sealed _,
+                    LaneMessage.AskBacks _,
+                    LaneMessage.Backs _,
                     LaneMessage.ProposeCut _,
                     LaneMessage.AttestCut _,
                     LaneMessage.Attested _ -> throw new IllegalArgumentException("the lanes do not take " + message);

@@ -15,9 +15,6 @@ public final class Limits {
     /** A lot's name, reserve and result take about as much memory as so many entries. */
     public static final int ENTRIES_PER_LOT = 1;
 
-    /** A certificate with 14 full lists of batches takes about as much memory as so many entries. */
-    static final int ENTRIES_PER_CERTIFICATE = 64;
-
     /** An owner opens one lane in an auction for each boot in which it takes a bid. */
     public static final int LANES_PER_OWNER = 32;
 

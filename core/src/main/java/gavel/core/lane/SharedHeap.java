@@ -10,11 +10,6 @@ public interface SharedHeap {
 
     Rooms rooms();
 
-    /** The memory that nothing else needs, in entries. */
-    default int spare() {
-        return Integer.MAX_VALUE;
-    }
-
     /** Whether this owner's stored batches are read into memory. */
     default boolean loads(int owner) {
         return true;

@@ -16,8 +16,11 @@ public final class SignatureAllowance {
     /** Each has its own allowance, so that a large answer does not cost its sender's votes. */
     private enum Kind {
         TICKS(4_000),
-        CERTIFICATES(2_000),
-        QUESTIONS(1_500);
+        CERTIFICATES(4_000),
+        QUESTIONS(1_500),
+        CUTS(2_000),
+        /** What this process sends to the peer when asked. */
+        ANSWERS(4_000);
 
         final long signatureNs;
 
@@ -33,6 +36,9 @@ public final class SignatureAllowance {
 
     /** However little it names, it has this process sign its votes for a whole lane again. */
     private static final int LEAST_FOR_A_QUESTION = 16;
+
+    /** So many of a cut's points take as long to look at as a signature. */
+    private static final int POINTS_PER_SIGNATURE = 16;
 
     private record Account(int validator, Kind kind) {}
 
@@ -57,8 +63,25 @@ public final class SignatureAllowance {
                         new Account(validator, Kind.QUESTIONS),
                         nowNs,
                         Math.max(LEAST_FOR_A_QUESTION, ask.batches().size()));
+            case LaneMessage.ProposeCut proposed ->
+                spend(
+                        new Account(validator, Kind.CUTS),
+                        nowNs,
+                        proposed.points() / POINTS_PER_SIGNATURE
+                                + proposed.backed().stream()
+                                        .mapToInt(it -> it.endorsements().size())
+                                        .sum());
             default -> true;
         };
+    }
+
+    /** Whether the peer would take more certificates. It is stricter than the peer, so that no answer travels in vain. */
+    boolean mayAnswer(int validator, long nowNs) {
+        return paidNs.getOrDefault(new Account(validator, Kind.ANSWERS), nowNs) - nowNs <= AHEAD_NS / 2;
+    }
+
+    void answered(int validator, int signatures, long nowNs) {
+        var _ = spend(new Account(validator, Kind.ANSWERS), nowNs, signatures);
     }
 
     /** For a peer that sent something which no honest one would. */

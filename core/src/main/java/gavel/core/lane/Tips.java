@@ -1,19 +1,26 @@
 package gavel.core.lane;
 
+import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Stamps;
 import gavel.protocol.lane.Tip;
+import gavel.protocol.opening.Endorsement;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -25,7 +32,7 @@ public final class Tips {
         private final Cut points;
         private final Deque<Claim> unseen;
 
-        /** None for a peer's cut, which this process never has to show. */
+        /** None for a peer's cut, which this process never has to show, or once a report has needed too many. */
         private Optional<Evidence> evidence;
 
         /** How many of those certificates only this keeps in memory. */
@@ -44,15 +51,16 @@ public final class Tips {
             return unseen.isEmpty();
         }
 
-        /** Asks the peer for the certificates that are lacking, from the lowest in each lane. */
+        /** Asks the peer for the certificates that are lacking, as many as go in a message and the lowest in each lane. */
         public void ask(int peer) {
             unseen.removeIf(this::find);
             Set<LaneId> lanes = new HashSet<>();
-            List<LaneMessage.Height> lacking = unseen.stream()
-                    .filter(claim -> lanes.add(claim.lane()))
-                    .limit(Cut.MAX_LANES)
-                    .map(claim -> new LaneMessage.Height(claim.lane(), claim.number()))
-                    .toList();
+            List<LaneMessage.Height> lacking = new ArrayList<>();
+            for (Claim claim : unseen) {
+                if (lanes.add(claim.lane()) ? lanes.size() <= Cut.MAX_LANES : lacking.size() < inAMessage()) {
+                    lacking.add(new LaneMessage.Height(claim.lane(), claim.number()));
+                }
+            }
             if (!lacking.isEmpty()) {
                 repair.askCertificates(peer, lacking);
             }
@@ -72,6 +80,25 @@ public final class Tips {
             unseen.removeIf(found::contains);
         }
 
+        /** For a peer's cut: what these reports reach needs no certificate, unless it is a tip. All their points are backed. */
+        public void accept(List<Cut> reports) {
+            Map<LaneId, Stamps<Claim>> backed = new TreeMap<>();
+            reports.stream()
+                    .flatMap(report -> report.claims().stream())
+                    .forEach(claim -> backed.computeIfAbsent(claim.lane(), _ -> new Stamps<>())
+                            .add(claim));
+            Map<LaneId, Integer> heights = new TreeMap<>();
+            points.tips().forEach(tip -> heights.put(tip.lane(), tip.number()));
+            unseen.removeIf(point -> point.number() < heights.getOrDefault(point.lane(), 0)
+                    && backed.containsKey(point.lane())
+                    && backed.get(point.lane()).reaches(point));
+        }
+
+        /** Whether this process could show a peer every certificate that it has found. */
+        public boolean keepsCertificates() {
+            return evidence.isPresent();
+        }
+
         private boolean find(Claim point) {
             if (!replica.backs(point)) {
                 return false;
@@ -80,28 +107,24 @@ public final class Tips {
             evidence.ifPresent(all -> lane.certificates().of(point.number()).ifPresent(certificate -> {
                 kept += all.add(certificate) && !lane.reliesOn(certificate) ? 1 : 0;
             }));
+            if (kept > mostKept()) {
+                evidence = Optional.empty();
+            }
             return true;
-        }
-
-        private void startOver() {
-            evidence = evidence.map(_ -> new Evidence());
-            kept = 0;
-            unseen.clear();
-            unseen.addAll(points.claims());
         }
     }
 
+    private final Self self;
     private final Replica replica;
     private final Repair repair;
     private final TickInbox inbox;
-    private final SharedHeap heap;
     private final long closeNs;
 
-    Tips(Replica replica, Repair repair, TickInbox inbox, SharedHeap heap, long closeNs) {
+    Tips(Self self, Replica replica, Repair repair, TickInbox inbox, long closeNs) {
+        this.self = self;
         this.replica = replica;
         this.repair = repair;
         this.inbox = inbox;
-        this.heap = heap;
         this.closeNs = closeNs;
     }
 
@@ -120,7 +143,7 @@ public final class Tips {
     /** This process's next cut. It ends on its tips, and covers these reports, which are wholly backed. */
     public Cut cutCovering(Collection<Backing> reports) {
         Evidence evidence = evidence(lane -> lane.tip().stream().toList());
-        reports.forEach(report -> evidence.addAll(report.evidence.orElseThrow()));
+        reports.forEach(report -> report.evidence.ifPresent(evidence::addAll));
         repair.server().proposed(evidence);
         return Cut.of(
                 tips(BatchCertificate::stampNs),
@@ -129,20 +152,21 @@ public final class Tips {
                         .toList());
     }
 
-    /**
-     * Forgets the certificates behind the dearest reports, until the rest fit the heap. A liar's report may look like any
-     * other, so those are asked for again. That cannot keep smaller ones from a cut.
-     */
-    public void makeRoom(Collection<Backing> reports) {
-        int excess =
-                reports.stream().mapToInt(report -> report.kept).sum() - heap.spare() / Limits.ENTRIES_PER_CERTIFICATE;
-        for (Backing report :
-                reports.stream().sorted(Comparator.comparingInt(it -> -it.kept)).toList()) {
-            if (excess > 0 && report.kept > Limits.INHERITED_CLAIMS_PER_OWNER) {
-                excess -= report.kept;
-                report.startOver();
-            }
+    /** Whether an honest validator is among those that have signed for each of these reports. */
+    public boolean areEndorsed(int sender, List<LaneMessage.Backed> reports) {
+        List<Endorsement.Endorsed> signed = reports.stream()
+                .map(report -> new Endorsement.Endorsed(
+                        LaneMessage.Backed.statement(self.cluster(), self.shard(), replica.auction(), report.points()),
+                        report.endorsements()))
+                .toList();
+        if (signed.isEmpty()
+                || Endorsement.sufficient(self.cluster(), signed, self.cluster().overlap())
+                                .cardinality()
+                        == signed.size()) {
+            return true;
         }
+        self.signatures().forged(sender, self.host().monotonicNs());
+        return false;
     }
 
     public Backing backingOfReport(Cut points) {
@@ -163,6 +187,15 @@ public final class Tips {
     public void prepareForCut() {
         replica.beginClosing();
         inbox.drain();
+    }
+
+    private int inAMessage() {
+        return self.host().threshold(Threshold.CERTIFICATES_IN_A_MESSAGE);
+    }
+
+    /** For one report. It is 96, which no report needs unless liars have swollen it, and six liars' go to a peer in two seconds. */
+    private int mostKept() {
+        return 3 * inAMessage() / 8;
     }
 
     private Evidence evidence(Function<Lane, List<BatchCertificate>> ofLane) {

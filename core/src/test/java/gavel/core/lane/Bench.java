@@ -78,18 +78,10 @@ final class Bench {
     /** The room that each validator's lanes take in other auctions. */
     IntUnaryOperator takenElsewhere = _ -> 0;
 
-    /** The memory that nothing else needs, in entries. */
-    int spare = Integer.MAX_VALUE;
-
     final SharedHeap heap = new SharedHeap() {
         @Override
         public int takenElsewhere(int owner) {
             return takenElsewhere.applyAsInt(owner);
-        }
-
-        @Override
-        public int spare() {
-            return spare;
         }
 
         @Override
@@ -256,6 +248,25 @@ final class Bench {
 
     void report(int peer, Cut claims) {
         closing.onSealed(peer, new Report(claims, ALL.vote(peer, Report.statement(AUCTION, claims), 0)));
+    }
+
+    void proposeCut(int peer, Cut cut) {
+        closing.onProposal(peer, new LaneMessage.ProposeCut(AUCTION, cut));
+    }
+
+    /** These validators sign for each report that it has asked about. */
+    void backReports(int... validators) {
+        host.take(LaneMessage.AskBacks.class).stream()
+                .flatMap(ask -> ask.statements().stream())
+                .distinct()
+                .forEach(statement -> IntStream.of(validators)
+                        .forEach(validator -> closing.onMessage(
+                                validator,
+                                new LaneMessage.Backs(
+                                        AUCTION,
+                                        statement,
+                                        ALL.identity(validator).sign(statement)),
+                                lanes::onMessage)));
     }
 
     List<String> logCut(Tip... points) {

@@ -166,13 +166,13 @@ class ClosingTest {
                 cut(tip(two, 7)),
                 cut(tip(after(one, bid(2)), 8)),
                 cut(tip(after(two, bid(1)), 8)))) {
-            bench.closing.onProposal(2, unsound);
+            bench.proposeCut(2, unsound);
             bench.run(TICK_MS);
             assertThat(bench.host.take(LaneMessage.AttestCut.class))
                     .as("%s", unsound)
                     .isEmpty();
         }
-        bench.closing.onProposal(2, cut(tip(two, 8)));
+        bench.proposeCut(2, cut(tip(two, 8)));
         bench.run(TICK_MS);
         assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(1);
     }

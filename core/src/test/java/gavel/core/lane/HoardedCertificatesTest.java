@@ -136,9 +136,8 @@ class HoardedCertificatesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void thoseBehindALargeReportAreKeptOnlyIfTheHeapHasRoomAndNeverHoldUpTheCut(boolean hasRoom) {
+    void thoseBehindALargeReportAreNotKeptAndItIsCoveredOnlyOnAnHonestValidatorsWord(boolean isSignedFor) {
         List<Batch> lane = lane(LANE, IN_A_MESSAGE);
-        bench.spare = Limits.ENTRIES_PER_CERTIFICATE * (hasRoom ? lane.size() : lane.size() / 2);
         bench.runUntil(CLOSE_MS + 200);
         bench.report(
                 2,
@@ -158,8 +157,15 @@ class HoardedCertificatesTest {
         bench.report(1, cut());
         bench.run(1_000);
 
-        assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
-        assertThat(askFrom(1).size() == lane.size()).isEqualTo(hasRoom);
+        assertThat(bench.host.take(LaneMessage.ProposeCut.class))
+                .isNotEmpty()
+                .allMatch(it -> it.backed().isEmpty());
+        bench.backReports(isSignedFor ? new int[] {2, 3} : new int[] {2, 2});
+        bench.run(1_000);
+
+        Cut latest = bench.host.take(LaneMessage.ProposeCut.class).getLast().cut();
+        assertThat(latest.covers(cut(tip(lane.getFirst(), 1)))).isEqualTo(isSignedFor);
+        assertThat(askFrom(1)).hasSizeLessThanOrEqualTo(Lane.WINDOW);
     }
 
     @Test

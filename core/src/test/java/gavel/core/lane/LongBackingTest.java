@@ -3,6 +3,7 @@ package gavel.core.lane;
 import static gavel.core.lane.Batches.ALL;
 import static gavel.core.lane.Batches.AUCTION;
 import static gavel.core.lane.Batches.CLOSE_MS;
+import static gavel.core.lane.Batches.CLUSTER;
 import static gavel.core.lane.Batches.LANE;
 import static gavel.core.lane.Batches.cut;
 import static gavel.core.lane.Batches.earlyCertificates;
@@ -15,10 +16,14 @@ import gavel.core.message.LaneMessage;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.opening.Endorsement;
 import gavel.protocol.quorum.Boots;
+import gavel.wire.Digest;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reports and cuts that rest on more old certificates than one answer brings. */
@@ -35,12 +40,12 @@ class LongBackingTest {
         bench.runUntil(CLOSE_MS + 200);
         Bench.PEERS.forEach(peer -> bench.report(peer, cut()));
         for (int round = 0; round < 5; round++) {
-            bench.closing.onProposal(2, earlyCut(lane.subList(cutChanges ? 5 - round / 2 : 0, lane.size())));
+            bench.proposeCut(2, earlyCut(lane.subList(cutChanges ? 5 - round / 2 : 0, lane.size())));
             answerForARound(lane);
         }
         assertThat(bench.host.take(LaneMessage.AttestCut.class)).isNotEmpty();
 
-        bench.closing.onProposal(2, earlyCut(lane.subList(5, lane.size())));
+        bench.proposeCut(2, earlyCut(lane.subList(5, lane.size())));
         assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(1);
     }
 
@@ -49,15 +54,60 @@ class LongBackingTest {
         List<Batch> lane = lane(LANE, 3);
         bench.runUntil(CLOSE_MS + 200);
         Bench.PEERS.forEach(peer -> bench.report(peer, cut()));
-        bench.closing.onProposal(2, earlyCut(lane));
+        bench.proposeCut(2, earlyCut(lane));
         answerForARound(lane);
         assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(1);
 
         for (int round = 0; round < 3; round++) {
-            bench.closing.onProposal(2, cut(tip(lane.get(1), 1), tip(lane.get(2), 3)));
+            bench.proposeCut(2, cut(tip(lane.get(1), 1), tip(lane.get(2), 3)));
             answerForARound(lane);
         }
         assertThat(bench.host.take(LaneMessage.AttestCut.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2 3, true", "2, false", "2 2, false"})
+    void aCutNeedsNoCertificatesButItsTipsForAReportThatAnHonestValidatorHasSignedFor(
+            String signers, boolean isAttested) {
+        List<Batch> lane = lane(LANE, 3);
+        Cut points = earlyCut(lane);
+        Digest statement = LaneMessage.Backed.statement(CLUSTER, 0, AUCTION, points);
+        List<Endorsement> endorsements = Stream.of(signers.split(" "))
+                .map(Integer::valueOf)
+                .map(signer -> new Endorsement(signer, ALL.identity(signer).sign(statement)))
+                .toList();
+        List<LaneMessage.Backed> backed = List.of(new LaneMessage.Backed(points, endorsements));
+        bench.runUntil(CLOSE_MS + 200);
+        Bench.PEERS.forEach(peer -> bench.report(peer, cut()));
+
+        bench.closing.onProposal(2, new LaneMessage.ProposeCut(AUCTION, points, backed));
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).isEmpty();
+        bench.hear(2, new LaneMessage.Certified(AUCTION, earlyCertificates(lane.subList(2, 3)), false));
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).hasSize(isAttested ? 1 : 0);
+
+        Cut backdated = cut(tip(lane.get(1), 1), tip(lane.get(2), 3));
+        bench.closing.onProposal(2, new LaneMessage.ProposeCut(AUCTION, backdated, backed));
+        bench.closing.onProposal(
+                3,
+                new LaneMessage.ProposeCut(
+                        AUCTION, backdated, List.of(new LaneMessage.Backed(backdated, endorsements))));
+        assertThat(bench.host.take(LaneMessage.AttestCut.class)).isEmpty();
+    }
+
+    @Test
+    void itSignsForAReportOnlyOnceItHasFoundEveryCertificate() {
+        List<Batch> lane = lane(LANE, 3);
+        LaneMessage ask = new LaneMessage.AskBacks(
+                AUCTION, List.of(LaneMessage.Backed.statement(CLUSTER, 0, AUCTION, earlyCut(lane))));
+        bench.runUntil(CLOSE_MS + 200);
+        bench.report(2, earlyCut(lane));
+
+        for (Batch shown : lane.reversed()) {
+            assertThat(bench.host.take(LaneMessage.Backs.class)).isEmpty();
+            bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(List.of(shown)), false));
+            bench.closing.onMessage(3, ask, bench.lanes::onMessage);
+        }
+        assertThat(bench.host.take(LaneMessage.Backs.class)).hasSize(1);
     }
 
     /** A report is signed anew with every boot that its validator hears of, and a liar can boot as often as it likes. */
@@ -72,6 +122,7 @@ class LongBackingTest {
             Boots boots = new Boots(List.of(0, 0, 0, boot));
             bench.closing.onSealed(2, new Report(claims, ALL.vote(2, Report.statement(AUCTION, claims), 0, boots)));
             answerForARound(lane);
+            bench.backReports(2, 3);
         }
 
         assertThat(bench.host.take(LaneMessage.ProposeCut.class))

@@ -35,7 +35,7 @@ class SignatureAllowanceTest {
             assertThat(bench.lanes.affords(2, tick)).isTrue();
             bench.run(10);
         }
-        assertThat(signatures).isBetween(8 * 2_000, 10 * 2_000 + 10);
+        assertThat(signatures).isBetween(8 * 4_000, 10 * 4_000 + 10);
         assertThat(bench.lanes.affords(3, certified)).isTrue();
     }
 

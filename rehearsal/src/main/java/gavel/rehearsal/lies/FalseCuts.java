@@ -59,7 +59,7 @@ final class FalseCuts implements Deceit {
                 tick.batch().ifPresent(batch -> latestBatches.put(tick.auction(), batch.id()));
             case LaneMessage.Sealed(var auction, var report)
             when !report.claims().equals(NOTHING) -> onReport(auction, from, report.claims());
-            case LaneMessage.ProposeCut(var auction, var cut) -> {
+            case LaneMessage.ProposeCut(var auction, var cut, var _) -> {
                 Digest statement = CutProof.statement(auction, cut);
                 forger.host()
                         .send(List.of(from), new LaneMessage.AttestCut(auction, statement, forger.vote(statement)));

@@ -25,7 +25,8 @@ record Omission(Forger forger) implements Deceit {
                     case LaneMessage.Sealed(var auction, var _) ->
                         new LaneMessage.Sealed(
                                 auction, new Report(NOTHING, forger.vote(Report.statement(auction, NOTHING))));
-                    case LaneMessage.ProposeCut(var auction, var _) -> new LaneMessage.ProposeCut(auction, NOTHING);
+                    case LaneMessage.ProposeCut(var auction, var _, var _) ->
+                        new LaneMessage.ProposeCut(auction, NOTHING);
                     case LaneMessage.Certified(var auction, var _, var _) ->
                         new LaneMessage.Certified(auction, CertificateBundle.EMPTY, false);
                     case LaneMessage.Batches(var auction, var asked, var _) ->

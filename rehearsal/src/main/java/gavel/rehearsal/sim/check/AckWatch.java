@@ -101,7 +101,8 @@ final class AckWatch {
 
     void sent(Machine from, LaneMessage message, boolean honest) {
         switch (message) {
-            case LaneMessage.ProposeCut(var auction, var cut) -> proposed.put(CutProof.statement(auction, cut), cut);
+            case LaneMessage.ProposeCut(var auction, var cut, var _) ->
+                proposed.put(CutProof.statement(auction, cut), cut);
             case LaneMessage.Tick tick when honest -> onTick(from, tick);
             case LaneMessage.Sealed sealed when honest && logged == null -> onReport(from, sealed.report());
             case LaneMessage.AttestCut attest when honest -> onAttested(from, attest.statement());
