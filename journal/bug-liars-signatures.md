@@ -12,4 +12,6 @@ forgery ends that. It is then not listened to for a second. A question counts as
 
 **Cost.** A process that lacks certificates gets about 130 a second from each peer, after a first 260, where it was 1,600. By those timings a liar can still take about a fifteenth of the thread.
 
+The rate for certificates was [later doubled](bug-liars-stop-the-cut.md).
+
 **Test.** `SignatureAllowanceTest`.

@@ -18,4 +18,6 @@ An owner with 512 claims takes no more entries, and the limit on points is worke
 **Cost.** A full shard has room for about 4,600 such certificates. If the honest reports alone need more, there is no cut until a process has a larger heap. It was about to run out of memory there before.
 The certificates behind a process's latest cut are kept besides.
 
+That cost was a way to stop the cut, and `makeRoom` has since been [replaced](bug-liars-stop-the-cut.md).
+
 **Tests.** Three cases in `HoardedCertificatesTest`: a large report, an owner's claims, and the fullest honest report.
