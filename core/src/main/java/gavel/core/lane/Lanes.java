@@ -42,7 +42,6 @@ public final class Lanes {
     private final BooleanSupplier open;
     private final Runnable onCertified;
     private final List<Peer> others;
-    private final SharedHeap heap;
     private final Replica replica;
     private final Allowances allowances;
     private final Ticker ticker;
@@ -90,7 +89,6 @@ public final class Lanes {
         this.onCertified = onCertified;
         this.settledNs = self.host().monotonicNs() - BETWEEN_SETTLES_NS;
         this.others = Fetcher.others(self);
-        this.heap = heap;
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
         this.ticker = new Ticker(self, new Steps());
