@@ -220,6 +220,31 @@ test("a reader whose result is late waits on more validators than may fail", asy
   assert.equal(Math.max(...polls), cluster.members.length - cluster.quorum + 1);
 });
 
+test("a validator that never finishes does not keep the others from being asked again", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const asked = new Set<gavel.Member>();
+  const client = new gavel.Client(cluster, (member) => async (_, path) => {
+    if (!path.includes("/result")) {
+      throw new gavel.Unsent("it is down");
+    }
+    if (member === cluster.members[0]) {
+      return new Promise<never>(() => {});
+    }
+    const again = asked.has(member);
+    asked.add(member);
+    return { status: again ? 200 : 204, body: hexToBytes(again ? vectors.results[0].bytes : "") };
+  });
+  let lots: unknown;
+  client.result(auction).then((result) => {
+    lots = result;
+  });
+  for (let seconds = 0; seconds < 30 && lots === undefined; seconds++) {
+    await new Promise((resume) => setImmediate(resume));
+    t.mock.timers.tick(1_000);
+  }
+  assert.notEqual(lots, undefined);
+});
+
 test("no number of validators can answer with another auction", async () => {
   const listing = hexToBytes(vectors.listing);
   const { name, closeNs, lots } = decode(gavel.Listing, listing);

@@ -117,7 +117,7 @@ export class Client {
     const { members, quorum } = this.cluster;
     const atOnce = () => (Date.now() < closeMs + RESULT_IS_LATE_MS ? 1 : members.length - quorum + 1);
     for (;;) {
-      const answer = await this.first(ask, POLL_MS + PATIENCE_MS, atOnce).catch((failure: AggregateError) => {
+      const answer = await this.first(ask, POLL_MS + PATIENCE_MS, atOnce, true).catch((failure: AggregateError) => {
         // Fewer may all be behind the listing, while the rest are down.
         const lasting = failure.errors.filter((error) => error instanceof Rejected || error instanceof Invalid);
         if (lasting.length >= this.cluster.quorum) {
@@ -149,16 +149,23 @@ export class Client {
    * The first answer. Each validator is asked once: the next when one has no answer, and twice as many more when they
    * are slow. It throws if none has one, and a quorum fail.
    */
-  private first<T>(ask: (validator: Validator) => Promise<T | undefined>, patienceMs = PATIENCE_MS, atOnce = () => 1) {
+  private first<T>(
+    ask: (validator: Validator) => Promise<T | undefined>,
+    patienceMs = PATIENCE_MS,
+    atOnce = () => 1,
+    polling = false,
+  ) {
     return new Promise<T | undefined>((resolve, reject) => {
       const unasked = this.rota.validators;
       const errors: unknown[] = [];
       const flying = new Set<Validator>();
       let timer: ReturnType<typeof setTimeout> | undefined;
+      let notYet = false;
       const heard = (validator: Validator, answer: T | undefined) => {
         flying.delete(validator);
         if (answer !== undefined) {
           unasked.length = 0;
+          notYet = false;
           resolve(answer);
         }
         askMore(1);
@@ -174,7 +181,10 @@ export class Client {
         for (const validator of unasked.splice(0, Math.max(count, atOnce() - flying.size))) {
           flying.add(validator);
           ask(validator).then(
-            (answer) => heard(validator, answer),
+            (answer) => {
+              notYet ||= polling && answer === undefined;
+              heard(validator, answer);
+            },
             (error) => {
               errors.push(error);
               heard(validator, undefined);
@@ -187,6 +197,9 @@ export class Client {
           reject(new AggregateError(errors, `no validator gave an answer that verifies (${errors[0]})`));
         } else if (flying.size === 0) {
           resolve(undefined);
+        } else if (notYet) {
+          // Those that had no answer may have one by then, and a liar need never finish.
+          timer = setTimeout(() => resolve(undefined), patienceMs);
         }
       };
       askMore(1);

@@ -77,8 +77,8 @@ function Doubts({ stored: { bids, unknown, remarks } }: { stored: Stored }) {
       )}
       {heldBack.size > 0 && (
         <Notice tone="bad">
-          Held back and not sent: {count(heldBack.size, "bid")} that another copy of the folder may have placed.
-          Withdraw what you do not want, and give the rest again.
+          Held back: {count(heldBack.size, "bid")} that another copy of the folder may have placed. One that was sent
+          before may still count. Withdraw what you do not want, and give the rest again.
         </Notice>
       )}
       {missing.length > 0 && (

@@ -136,7 +136,14 @@ public final class AuctionOption {
     }
 
     private AuctionInfo latestDue(Client client) {
+        var successor = client.reader().successor();
         AuctionInfo due = latestDue(all(client), Futures.await(client.reader().clockNs()));
+        if (Futures.await(successor).isPresent()) {
+            throw new Failure(
+                    Exit.BAD_INPUT,
+                    "this cluster has handed over, so later auctions need the new cluster file. For its last one, give --auction "
+                            + due.name());
+        }
         if (due.hasEnded() && client.answersWithoutQuorum() > 0) {
             throw new Failure(
                     Exit.UNAVAILABLE,

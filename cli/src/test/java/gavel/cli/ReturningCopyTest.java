@@ -171,6 +171,17 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void oneThatMayHaveArrivedIsNotSaidToBeUnsent() throws IOException {
+        open("unheard");
+        Path standby = copy();
+        ok("bid place north 190");
+        loseTheLastAnswer();
+        ok("bid place north 70 --force --further --account %s", standby);
+        Ran ran = weather.withFailingLookups(() -> run("bid place north 190"));
+        assertThat(ran.exit()).as(ran.toString()).isEqualTo(Exit.UNAVAILABLE.code());
+    }
+
+    @Test
     void butOneThatDidArriveCanBeLowered() throws IOException {
         open("arrived");
         Path standby = copy();

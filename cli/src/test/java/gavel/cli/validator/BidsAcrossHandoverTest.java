@@ -81,6 +81,11 @@ class BidsAcrossHandoverTest {
     }
 
     @Test
+    void theOldClustersLastAuctionDoesNotPassForTheLatest() {
+        admin.refused("account winnings --account @anna" + OLD, 2, "has handed over");
+    }
+
+    @Test
     void aDeskOnTheOldClusterKnowsThatItsFundsAreOld() throws Exception {
         assertThat(desksFunds(OLD).has("handedOverTo")).isTrue();
         assertThat(desksFunds(NEXT).has("handedOverTo")).isFalse();

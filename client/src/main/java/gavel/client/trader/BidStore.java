@@ -88,6 +88,9 @@ public final class BidStore {
     private final Map<Digest, Moment> given = new HashMap<>();
     private final Set<Digest> unchecked = new HashSet<>();
     private final Map<Digest, Held> held = new LinkedHashMap<>();
+    /** Those that have been held since they were stored. */
+    private final Set<Digest> neverSent = new HashSet<>();
+
     private final Turns turns = new Turns(this::transact);
     private @Nullable Families families;
     private long changes;
@@ -165,6 +168,7 @@ public final class BidStore {
         given.clear();
         unchecked.clear();
         held.clear();
+        neverSent.clear();
         complete = false;
         families = null;
         files.rewind();
@@ -263,6 +267,10 @@ public final class BidStore {
 
     boolean isHeld(Sealed entry) {
         return held.containsKey(entry.slot());
+    }
+
+    boolean wasNeverSent(Sealed entry) {
+        return neverSent.contains(entry.slot());
     }
 
     List<Sealed> held() {
@@ -404,12 +412,18 @@ public final class BidStore {
     private void write() {
         if (!unwrittenEntries.isEmpty() || !unwrittenNotes.isEmpty()) {
             files.append(new Change(unwrittenEntries, unwrittenCertificates, unwrittenNotes));
+            noteUnsent(unwrittenEntries);
         }
     }
 
     private void apply(Change change) {
         change.sealed().forEach(this::apply);
         change.notes().forEach(note -> apply(note, change.certificates()));
+        noteUnsent(change.sealed());
+    }
+
+    private void noteUnsent(List<Sealed> stored) {
+        stored.stream().filter(this::isHeld).forEach(entry -> neverSent.add(entry.slot()));
     }
 
     private void apply(Sealed entry) {
@@ -439,6 +453,7 @@ public final class BidStore {
             }
             case Resent(Digest slot) -> {
                 held.remove(slot);
+                neverSent.remove(slot);
                 forgetRefusal(slot);
             }
             case Given(Digest slot, long atNs) -> {
@@ -469,7 +484,11 @@ public final class BidStore {
                     families = null;
                 }
             }
-            case Revealed _, Excluded _ -> verdicts.put(note.slot(), note);
+            case Revealed _ -> {
+                verdicts.put(note.slot(), note);
+                held.remove(note.slot());
+            }
+            case Excluded _ -> verdicts.put(note.slot(), note);
         }
     }
 

@@ -70,13 +70,20 @@ record Placements(
             changes.shutOutWithdrawn(ready.entries());
         }
         return store.locked(() -> {
-            long kept = load.held().stream().filter(store::mayDouble).count();
-            if (kept > 0) {
+            List<Sealed> kept = load.held().stream().filter(store::mayDouble).toList();
+            if (!kept.stream().allMatch(store::wasNeverSent)) {
+                throw new ClusterException(
+                        false,
+                        ("%d of the bids have no receipt and were not sent again, since this folder has proved to be an old copy. "
+                                        + "They may still count. See 'gavel bid list', and withdraw them or give them again")
+                                .formatted(kept.size()));
+            }
+            if (!kept.isEmpty()) {
                 throw new ClusterException(
                         true,
                         ("%d of the bids are stored and were not sent, since this folder has proved to be an old copy. "
                                         + "See 'gavel bid list', and withdraw them or give them again")
-                                .formatted(kept));
+                                .formatted(kept.size()));
             }
             Iterator<Step> steps = ready.steps().iterator();
             List<OwnBid> bids = ready.entries().stream()
