@@ -159,6 +159,22 @@ class ReturningCopyTest extends Market {
     }
 
     @Test
+    void norByAProgramThatHasComparedBeforeAndNowWaitsLonger() throws IOException {
+        open("running");
+        Path standby = copy();
+        weather.withoutReceipts(() -> run("bid place north 190"));
+        withBids(bids -> {
+            var _ = bids.refresh(Progress.NONE);
+            ok("bid place north 50 --account %s", standby);
+            return weather.withSlowComparisons(() -> {
+                bids.resend(Progress.NONE);
+                return bids;
+            });
+        });
+        assertThat(unknownTo(standby)).isEmpty();
+    }
+
+    @Test
     void norBesideABidThatTheStandbyHasBroughtBack() throws IOException {
         open("revived");
         ok("bid place north 100");

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
@@ -34,6 +35,8 @@ final class Weather implements SocketWatcher {
     /** Those that were opened during a fault that makes its caller give up. */
     private final Queue<Channel> abandoned = new ConcurrentLinkedQueue<>();
 
+    private final AtomicInteger busyAnswers = new AtomicInteger();
+
     private Thread waiting;
     /** A fault hits every trader, so it waits until the others are between commands. */
     private final ReadWriteLock sky = new ReentrantReadWriteLock();
@@ -52,6 +55,10 @@ final class Weather implements SocketWatcher {
         }
         if (hidesReceipts && request.address().contains(RECEIPTS)) {
             request.reply(Wire.encode(Answers.all(1, new Answers.Pending())));
+            return false;
+        }
+        if (request.address().contains(COMPARISONS) && busyAnswers.getAndDecrement() > 0) {
+            request.fail(503, "busy", new byte[0]);
             return false;
         }
         if (fails.test(request)) {
@@ -125,6 +132,16 @@ final class Weather implements SocketWatcher {
                     return false;
                 },
                 work);
+    }
+
+    /** They are too busy to list entries, for as many questions as a client asks in a second and a half. */
+    <T> T withSlowComparisons(Supplier<T> work) {
+        busyAnswers.set(60);
+        try {
+            return work.get();
+        } finally {
+            busyAnswers.set(0);
+        }
     }
 
     /** They answer no question for a receipt. */

@@ -274,7 +274,6 @@ public final class Bids {
             return;
         }
         Courier.Load stored = store.locked(() -> Courier.Load.of(store, unfinished(), comparisons.next()));
-        var _ = comparisons.briefly(stored.compared());
         Courier.Load load = leftovers.withoutDoubles(stored);
         Comparisons.Outcome outcome =
                 courier.deliver(leftovers.withoutOutdated(load, List.of()), () -> false, progress);

@@ -81,8 +81,9 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
         return new Courier.Load(due, load.held(), load.changes(), load.compared());
     }
 
-    /** The load with those of its bids held back that the comparison, as far as it has come, has shown to be doubles. */
+    /** Waits for the load's comparison, and holds back the bids on whose lots another copy has bid since their first try. */
     Courier.Load withoutDoubles(Courier.Load load) {
+        var _ = Futures.join(load.compared());
         return store.locked(() -> new Courier.Load(
                 load.due().stream().filter(entry -> !store.isHeld(entry)).toList(),
                 Stream.concat(load.held().stream(), load.due().stream().filter(store::isHeld))

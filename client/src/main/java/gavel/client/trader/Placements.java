@@ -61,7 +61,8 @@ record Placements(
                 dispatch.store(access -> plan(access, Repeats.match(store, wishes), consent, given), this::decisive);
         int repeats = (int)
                 ready.steps().stream().filter(Sealing.Repeat.class::isInstance).count();
-        Courier.Load load = repeats > 0 && !ready.load().due().isEmpty() ? withoutDoubles(ready.load()) : ready.load();
+        Courier.Load load =
+                repeats > 0 && !ready.load().due().isEmpty() ? leftovers.withoutDoubles(ready.load()) : ready.load();
         Outcome outcome = courier.deliver(leftovers.withoutOutdated(load, ready.entries()), () -> false, progress);
         if (repeats > 0 || !ready.load().changes().isEmpty()) {
             leftovers.overrule(ready.entries(), progress);
@@ -91,12 +92,6 @@ record Placements(
                     .toList();
             return new Bids.Placed(bids, repeats, outcome.doubt());
         });
-    }
-
-    /** Another copy may have bid on a lot since this one's first try. A repeat does not wait long to learn of that. */
-    private Courier.Load withoutDoubles(Courier.Load load) {
-        var _ = Comparisons.atMostBriefly(load.compared());
-        return leftovers.withoutDoubles(load);
     }
 
     /** One step for each match. It throws {@link Mistakes}. Hold the lock. */
