@@ -16,6 +16,10 @@ Being ready with a passing mark on one peer's word: a single liar could then hav
 
 An independent model tester also saw a refill take 0.7 s for each cancelled auction, even an empty one. Each step waited for the next heartbeat. Now an answer sets off the next.
 
+**A peer that started late was asked only in the background,** as a further tester showed. All were ready for up to 10 s while it had the only copy, so replacing its disk lost the bids.
+Such an auction is now owed again whenever a peer is first heard, once for each peer and start. A trader's folder also kept "no bids" from before that copy for good.
+It now compares a cancelled auction again whenever it is opened, and falls back on its note only if that fails, as after archiving. That costs one comparison for each command on such an auction.
+
 **Cost.** With 1 to 6 archives and so many peers down that fewer than 13 can give the auction, a new disk stays unready. It votes meanwhile. Bids that 2.0.0 left on no disk are gone.
 
 **Test.** `CancelledRefillTest`.

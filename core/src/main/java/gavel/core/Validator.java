@@ -132,7 +132,7 @@ public final class Validator {
      * that settled without it. Until it is false, no further disk should be replaced.
      */
     public boolean refilling() {
-        return !refilled || !refill.isIdle();
+        return !refilled || !refill.isIdle() || cancelled.isBehind();
     }
 
     /** Whether it has yet to get back the batches of this cancelled auction. */

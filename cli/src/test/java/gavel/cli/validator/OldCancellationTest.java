@@ -1,5 +1,6 @@
 package gavel.cli.validator;
 
+import static gavel.cli.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Table;
@@ -14,9 +15,12 @@ import gavel.wire.Wire;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +73,32 @@ class OldCancellationTest {
         admin.start(FIRST_SHARD);
         admin.stop(FIRST_SHARD);
         assertThat(batchesWithBids(replaced)).containsAll(withBids);
+    }
+
+    @Test
+    void aFolderThatWasToldOfNoBidsLearnsOfThemWhenTheirHolderComesUp() throws Exception {
+        String[] all = MidAuctionUpgradeTest.CONFIGS;
+        for (String validator : VALIDATORS.subList(0, 3)) {
+            loseTheAuction(store(validator));
+            loseTheAuction(folder.resolve("1/" + validator + "/data/shard-1/epoch-1"));
+        }
+        Folders.delete(folder.resolve("anna/bids"));
+        String list = "bid list --csv --auction " + cancelled + MidAuctionUpgradeTest.as("anna");
+        admin.start(Arrays.copyOf(all, 6));
+        eventually(() -> assertThat(admin.ok(list).lines()).hasSize(1));
+
+        admin.start(Arrays.copyOfRange(all, 6, 8));
+        eventually(() -> assertThat(admin.ok(list).lines()).hasSizeGreaterThan(1));
+    }
+
+    private void loseTheAuction(Path store) {
+        try (Database database = new Database(store)) {
+            database.write(
+                    Stream.of("batch", "tip", "promise")
+                            .map(table -> new Database.Delete(new Table<>(table, byte[].class).key(cancelled)))
+                            .toList(),
+                    true);
+        }
     }
 
     private List<BatchId> batchesWithBids(String validator) {

@@ -9,6 +9,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -120,9 +121,19 @@ final class Comparisons {
     }
 
     private Outcome compare() {
-        if (store.locked(store::isComplete)) {
-            return Outcome.WHOLE;
+        if (!store.locked(store::isComplete)) {
+            return ask();
         }
+        // Releases before 3.0.0 did not refill a cancelled auction, so a quorum may have gained entries since it
+        // answered.
+        if (!wasWhole && stage.lastHeard().stage() == Stage.CANCELLED) {
+            var _ = ask();
+            wasWhole = true;
+        }
+        return Outcome.WHOLE;
+    }
+
+    private Outcome ask() {
         record Before(List<Digest> slots, List<Sealed> held) {}
         boolean ended = stage.lastHeard().hasEnded();
         Before before = store.locked(
@@ -142,7 +153,9 @@ final class Comparisons {
             List<Sealed> doubles = ended ? List.of() : store.families().unconfirmedBeside(added);
             store.hold(doubles, true);
             if (outcome.isWhole() && ended) {
-                store.complete();
+                if (!store.isComplete()) {
+                    store.complete();
+                }
             } else if (outcome.isWhole()) {
                 store.release(before.held().stream()
                         .filter(bid -> !store.mayDouble(bid))

@@ -31,7 +31,7 @@ import java.util.function.BooleanSupplier;
  * The process goes on asking, and copies it once it can.
  *
  * <p>Releases before 3.0.0 did not refill these auctions, so any number of disks may lack one of theirs. For those, every
- * peer is asked.
+ * peer is asked, and one that comes up late makes the auction owed again.
  */
 public final class CancelledAuctions {
     /** How many of the ended auctions, from the first on, readiness need not wait for. */
@@ -54,11 +54,18 @@ public final class CancelledAuctions {
         final Digest auction;
         final int place;
         final CancelledCopy copy;
+
+        /** The peers that readiness has waited for. Each gets one turn, or a liar could come and go for ever. */
+        final BitSet awaited = new BitSet();
+
         long dueNs = self.host().monotonicNs();
         long hopefulNs = dueNs;
 
         /** Whether readiness waits for it. */
         boolean owed;
+
+        /** Whether it waits for its turn, which uses up no patience. */
+        boolean queued;
 
         Work(Digest auction, int place, boolean owed) {
             this.auction = auction;
@@ -69,6 +76,10 @@ public final class CancelledAuctions {
 
         boolean isEarlier() {
             return place < earlier;
+        }
+
+        boolean hasNewcomer() {
+            return isEarlier() && self.liveness().living().stream().anyMatch(peer -> !awaited.get(peer));
         }
     }
 
@@ -105,6 +116,11 @@ public final class CancelledAuctions {
     /** Whether none is owed, and a process that is stopped now would know that. */
     public boolean isIdle() {
         return firstOwed().isEmpty() && syncing == 0;
+    }
+
+    /** Whether it has yet to copy what the peers in reach hold, be it only since one of them came up. */
+    public boolean isBehind() {
+        return works.values().stream().anyMatch(work -> work.owed || work.hasNewcomer());
     }
 
     public boolean isCopying(Digest auction) {
@@ -192,6 +208,9 @@ public final class CancelledAuctions {
     private void advance() {
         if (self.active()) {
             works.values().stream()
+                    .filter(work -> !work.copy.isFetching() && work.hasNewcomer())
+                    .forEach(this::awaitTheLiving);
+            works.values().stream()
                     .filter(work -> work.copy.isFetching())
                     .findFirst()
                     .or(this::firstOwed)
@@ -200,10 +219,18 @@ public final class CancelledAuctions {
         }
     }
 
+    private void awaitTheLiving(Work work) {
+        self.liveness().living().forEach(work.awaited::set);
+        work.owed = true;
+        work.dueNs = self.host().monotonicNs();
+        work.queued = true;
+    }
+
     private void step(Work work) {
         CancelledCopy copy = work.copy;
         long nowNs = self.host().monotonicNs();
-        if (!isStuck(work)) {
+        if (work.queued || !isStuck(work)) {
+            work.queued = false;
             work.hopefulNs = nowNs;
         }
         boolean outOfPatience = nowNs - work.hopefulNs > PATIENCE_NS;

@@ -103,9 +103,34 @@ class CancelledRefillTest {
         assertThat(shard.entriesOnDisk(1)).isZero();
 
         shard.loss = (_, _, _) -> false;
-        shard.agenda.runFor(Duration.ofSeconds(40));
+        shard.restart(SmallShard.SIZE);
+        assertThat(shard.agenda.runUntil(
+                        Duration.ofSeconds(40),
+                        () -> IntStream.rangeClosed(1, SmallShard.SIZE)
+                                .noneMatch(
+                                        validator -> shard.validator(validator).refilling())))
+                .isTrue();
         assertThat(IntStream.range(1, SmallShard.SIZE).map(shard::entriesOnDisk))
+                .as("once all are ready, and the late one's disk may be replaced")
                 .containsOnly(ENTRIES);
+    }
+
+    @Test
+    void aPeerThatComesAndGoesAndNeverTellsDelaysReadinessOnlyOnce() {
+        cancel();
+        shard.agenda.runFor(Duration.ofSeconds(1));
+        for (int visit = 0; visit < 2; visit++) {
+            shard.loss = (from, _, _) -> from == SmallShard.SIZE;
+            if (visit == 0) {
+                shard.restart(1, "cancelled-checked", "cancelled-earlier");
+            }
+            shard.agenda.runFor(Duration.ofSeconds(10));
+            assertThat(shard.validator(1).refilling()).isFalse();
+            shard.loss = (from, _, message) -> from == SmallShard.SIZE && message instanceof HoldingsMessage.LastTips;
+            shard.agenda.runFor(Duration.ofSeconds(5));
+            assertThat(shard.validator(1).refilling()).isEqualTo(visit == 0);
+            assertThat(shard.refillsWithin(Duration.ofSeconds(35))).isTrue();
+        }
     }
 
     @Test
