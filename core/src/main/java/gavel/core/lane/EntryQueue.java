@@ -40,6 +40,12 @@ final class EntryQueue {
     /** After this long a client would rather have been refused. */
     private static final long LONGEST_WAIT_NS = Duration.ofSeconds(1).toNanos();
 
+    /**
+     * The same for an entry that has been checked. Past capacity each is checked just as its time runs out, so with one
+     * limit for both, all the checks would be in vain.
+     */
+    private static final long LONGEST_WAIT_IF_CHECKED_NS = 2 * LONGEST_WAIT_NS;
+
     private final Host host;
     private final Scrutiny scrutiny;
     private final Suspects suspects;
@@ -107,7 +113,7 @@ final class EntryQueue {
     Optional<Sound> poll() {
         while (!checked.isEmpty()) {
             Sound next = checked.remove();
-            if (!isStale(next.arrival())) {
+            if (waitedNs(next.arrival()) <= LONGEST_WAIT_IF_CHECKED_NS) {
                 return Optional.of(next);
             }
             next.arrival().seat().refuse(Reason.BUSY);
@@ -134,8 +140,8 @@ final class EntryQueue {
         return isShort;
     }
 
-    private boolean isStale(Arrival arrival) {
-        return host.monotonicNs() - arrival.arrivedNs() > LONGEST_WAIT_NS;
+    private long waitedNs(Arrival arrival) {
+        return host.monotonicNs() - arrival.arrivedNs();
     }
 
     private int fewestInAJob() {
@@ -146,7 +152,7 @@ final class EntryQueue {
         List<Arrival> arrivals = new ArrayList<>();
         while (arrivals.size() < most && !unchecked.isEmpty()) {
             Arrival next = unchecked.remove();
-            if (isStale(next) || (suspects.includes(next.source()) && !suspects.takeCheck())) {
+            if (waitedNs(next) > LONGEST_WAIT_NS || (suspects.includes(next.source()) && !suspects.takeCheck())) {
                 next.seat().refuse(Reason.BUSY);
             } else {
                 arrivals.add(next);
