@@ -15,19 +15,11 @@ With the fetching of spare batches taken out, it was still unready after 45 s.
 
 **Cost.** Up to 450 MB of disk for each liar in an auction, and one more check before a vote.
 
-## Still open: too many claims
+## Too many claims
 
 A starting process also takes over its peers' claims, up to 96 for an owner. I checked what happens past that. Nothing is lost: the process stays unready, and so counts among the 6 faulty ones.
 Two needless cases are mended. A claim that it already had counted as one too many, and the debt lasted until the cut even once the owner had recorded the stamps.
 
-A liar that never records its stamps can still have different peers ack different batches, 48 each. Claims cannot be put aside like batches, since the report must hold every one, with its certificate.
-
-| option | why not |
-| --- | --- |
-| Write off what 13 peers lack | A claim that two honest peers hold has only 12 that lack it, and seven such pairs hold 336 |
-| Make room for all that 20 peers can hold | Reports would have 20,000 points and a cut more than its 131,072. Bounding them is what [kept liars from preventing every cut](bug-liars-swell-reports.md) |
-| Be ready without them | A bid could then rank later than its receipt says |
-
-None of these was built. `InheritanceTest.moreClaimsThanItHasRoomForDoNotKeepItUnready` is expected to fail.
+[A liar that never records its stamps](bug-unrecorded-stamps-keep-a-start-unready.md) can still do it.
 
 **Test.** `InheritanceTest`.

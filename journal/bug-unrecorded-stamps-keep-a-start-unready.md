@@ -14,7 +14,8 @@ until they are recorded or the cut is logged. It votes and takes bids meanwhile,
 
 **Why no bound works.** Suppose that a process keeps up to B. Any honest peer may then hold B, so a peer that names B cannot be called a liar. Only q-1 peers need answer, and a receipt's other ackers
 may share just one honest validator with them, so a claim that one peer names cannot be left out. Two liars that name B different claims each therefore need room for 2B. They can get as many
-true certificates as their lane has batches. Asking all 20 peers would rule out some, but only while they answer.
+true certificates as their lane has batches. Writing off what 13 of all 20 peers lack does not help: a claim that two honest peers hold has only 12 that lack it, and seven such pairs hold 336.
+To be ready without the claims would let a bid rank later than its receipt says.
 
 What would end it is a record that an honest validator can write for another's lane. A batch's stamp would then depend on every lane's headers, in the tally and in every audit.
 

@@ -34,6 +34,10 @@ final class Deadline {
         return closeNs - transport.wallNs();
     }
 
+    boolean beganBeforeTheClose() {
+        return closesAtNs != startNs;
+    }
+
     /** How long a wait can be drawn out at no risk to the entries: a twentieth of the time until they must hurry. */
     long spareNs() {
         return Math.clamp((untilCloseNs() - HURRY_NS) / 20, 0, LONG_NS);

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
  *       go even then, but only a validator that is quick takes one.
  *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} the client's bids ask one
  *       validator at a time, ever more seldom, until one has a quick receipt. Meanwhile they are in its {@link Backlog}.
+ *   <li>A burst first waits for its place in the client's {@link Window}.
  * </ul>
  */
 public final class Delivery {
@@ -49,6 +50,7 @@ public final class Delivery {
     private final Deadline deadline;
     private final long turn;
     private final boolean burst;
+    private final Window.Place place;
     private final List<Attempt> flying = new ArrayList<>(1);
 
     /** Those that have answered with no receipt, in this round of all validators. */
@@ -82,6 +84,7 @@ public final class Delivery {
         this.servedNs = startNs;
         this.deadline = new Deadline(transport, errands.closeNs());
         this.turn = routes.backlog.nextTurn();
+        this.place = routes.window.new Place(parcels.getFirst().line(errands.auction()), parcels.size(), this::sendOne);
     }
 
     /** Gives each parcel a fate, within 9 s of the close, or of now if that is later. */
@@ -120,6 +123,11 @@ public final class Delivery {
 
     private void sendOne() {
         routes.backlog.remove(turn);
+        // One that begins after the close only asks for receipts, and has little time for that.
+        if (burst && deadline.beganBeforeTheClose() && !isOver() && !place.take()) {
+            schedule(Long.MAX_VALUE, this::sendOne);
+            return;
+        }
         if (isInOutage()) {
             sendInOutage();
             return;
@@ -432,7 +440,13 @@ public final class Delivery {
         seeking = false;
         long waitNs =
                 Math.clamp(deadline.grown(Math.min(hintNs, deadline.untilCloseNs() / 4), 1), 2 * BEHIND_NS, LONG_NS);
-        schedule(transport.random().nextLong(waitNs / 2, waitNs), this::sendOne);
+        schedule(transport.random().nextLong(waitNs / 2, waitNs), () -> {
+            if (hintNs > 0) {
+                // Validators are also busy for an account that has no room, which may last.
+                place.leave();
+            }
+            sendOne();
+        });
     }
 
     private void schedule(long delayNs, Runnable action) {
@@ -457,6 +471,7 @@ public final class Delivery {
         if (over) {
             routes.backlog.remove(turn);
             deadline.cancel();
+            place.leave();
         }
         return over;
     }

@@ -38,6 +38,11 @@ public final class Parcel {
         return fate;
     }
 
+    Window.Line line(Digest auction) {
+        return new Window.Line(
+                auction, entries.key(index), entries.replaces(index).isPresent());
+    }
+
     Digest leaf() {
         return entries.leaf(index);
     }

@@ -27,7 +27,7 @@ final class Route {
     }
 
     /** A full batch. Any more wait a tick for each batch ahead, so only then is a handshake worth its time. */
-    private static final int FULL_ENTRIES = 1024;
+    static final int FULL_ENTRIES = 1024;
 
     private static final long GRUDGE_NS = TimeUnit.SECONDS.toNanos(10);
 

@@ -25,6 +25,7 @@ public final class Routes {
 
     final Outage outage = new Outage();
     final Backlog backlog;
+    final Window window;
 
     private final Cluster cluster;
     private final Transport transport;
@@ -44,6 +45,7 @@ public final class Routes {
         this.cluster = cluster;
         this.transport = transport;
         this.backlog = new Backlog(transport);
+        this.window = new Window(cluster.size());
         this.routes =
                 IntStream.rangeClosed(1, cluster.size()).mapToObj(Route::new).toList();
     }

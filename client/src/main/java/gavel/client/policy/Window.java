@@ -1,0 +1,91 @@
+package gavel.client.policy;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.wire.Digest;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the entries that one client has on their way in bursts. A passing overload leaves it with many seconds' worth, and
+ * if it kept sending them all, the cluster would spend its time on refusing them and never catch up.
+ *
+ * <p>The rest wait in lines that take turns, so that a large file holds up no other account, auction or withdrawal.
+ */
+final class Window {
+    record Line(Digest auction, VerifyingKey key, boolean changes) {}
+
+    /** One delivery's claim to a part of the window. */
+    final class Place {
+        private final Line line;
+        private final int entries;
+        private final Runnable onTurn;
+        private boolean held;
+
+        Place(Line line, int entries, Runnable onTurn) {
+            this.line = line;
+            this.entries = entries;
+            this.onTurn = onTurn;
+        }
+
+        /** Says whether it has its part. If not, it joins its line, and {@code onTurn} runs when it has. */
+        boolean take() {
+            if (!held && free > 0 && lines.isEmpty()) {
+                hold();
+            } else if (!held) {
+                lines.computeIfAbsent(line, _ -> new LinkedHashSet<>()).add(this);
+            }
+            return held;
+        }
+
+        /** Gives up its part, or its place in the line. */
+        void leave() {
+            if (held) {
+                held = false;
+                free += entries;
+                callNext();
+            } else {
+                lines.computeIfPresent(line, (_, places) -> places.remove(this) && places.isEmpty() ? null : places);
+            }
+        }
+
+        private void hold() {
+            held = true;
+            free -= entries;
+        }
+    }
+
+    /** One full batch that waits for its receipts, and the next. */
+    private static final int ENTRIES_PER_VALIDATOR = 2 * Route.FULL_ENTRIES;
+
+    private final SequencedMap<Line, SequencedSet<Place>> lines = new LinkedHashMap<>();
+    private int free;
+    private boolean calling;
+
+    Window(int validators) {
+        this.free = validators * ENTRIES_PER_VALIDATOR;
+    }
+
+    /** One that is called may leave at once, and so call this again. */
+    private void callNext() {
+        if (calling) {
+            return;
+        }
+        calling = true;
+        try {
+            while (free > 0 && !lines.isEmpty()) {
+                Map.Entry<Line, SequencedSet<Place>> first = lines.pollFirstEntry();
+                Place next = first.getValue().removeFirst();
+                if (!first.getValue().isEmpty()) {
+                    lines.putLast(first.getKey(), first.getValue());
+                }
+                next.hold();
+                next.onTurn.run();
+            }
+        } finally {
+            calling = false;
+        }
+    }
+}
