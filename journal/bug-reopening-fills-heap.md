@@ -18,3 +18,4 @@ two sets of lanes, and the core's thread was reading the second from disk.
 **Cost.** A refill waits 0.6 s after each large part or auction.
 
 **Test.** `SmallHeapTest.afterTheSettlementItReadsBackNoMoreThanFitsAndLetsGoOfOnePartBeforeItReadsTheNext` counts the batches that can be reached from a validator and its timers.
+One case in `FetcherTest` does the same for a fetch.

@@ -11,4 +11,5 @@ A liar that says that it takes part could do the same to one honest validator.
 
 **Cost.** In a slow opening, a small heap that is full of lots may fetch more than it safely holds, though nobody needed it.
 
-**Tests.** `SmallHeapTest.norDoesTheCutOfAnotherAuctionThatClosesWithIt` and `norDoesALiarThatSaysItHelpsToOpenIt`.
+**Tests.** `SmallHeapTest.norDoesTheCutOfAnotherAuctionThatClosesWithIt` and `norDoesALiarThatSaysItHelpsToOpenIt`. Both passed without the fix at first, since their few batches came in the moment between the close and the cut.
+They now keep those back until the cuts are logged, and each fails without its half of the fix.

@@ -180,21 +180,24 @@ class SmallHeapTest {
         start(3, VirtualHost.emptyDisk(), false);
         shrinkAllHeaps();
 
-        agenda.runFor(Duration.ofNanos(closeNs - agenda.nowNs()).plusSeconds(10));
+        giveNoBatchesUntilTheCutsAreLogged(closeNs);
+        agenda.runFor(Duration.ofSeconds(8));
         assertThat(up.get(1).results().published(today)).isPresent();
     }
 
     @Test
     void norDoesALiarThatSaysItHelpsToOpenIt() {
         shrinkAllHeaps();
+        long closeNs = agenda.nowNs() + Duration.ofSeconds(15).toNanos();
         Digest today = list(1, Duration.ofSeconds(15));
         stop();
         bid(today, LIMIT / 4);
         list(AT_A_PINCH, Duration.ofHours(1));
         start(SMALL, hosts.get(SMALL).disk, false);
         withheld = (from, message) -> from.validator() == 3 && message instanceof OpeningMessage;
+        giveNoBatchesUntilTheCutsAreLogged(closeNs);
 
-        agenda.runFor(Duration.ofSeconds(35));
+        agenda.runFor(Duration.ofSeconds(25));
         assertThat(up.get(1).results().published(today)).isPresent();
     }
 
@@ -259,8 +262,10 @@ class SmallHeapTest {
 
     @Test
     void norOneWhoseRoomBidsHaveTakenSinceItWasCancelled() {
-        order(new Instruction.Cancel(list(LIMIT / 2, Duration.ofHours(1)), "called off"));
-        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        Digest large = list(LIMIT / 2, Duration.ofHours(1));
+        Digest today = list(1, Duration.ofHours(1));
+        order(new Instruction.Cancel(large, "called off"));
+        bid(today, 2 * LIMIT / 3);
         shrinkAllHeaps();
 
         auctions.clear();
@@ -330,6 +335,14 @@ class SmallHeapTest {
 
         assertThat(agenda.runUntil(Duration.ofSeconds(40), () -> Refill.isWhole(hosts.get(SMALL), auction)))
                 .isTrue();
+    }
+
+    /** Until then nobody says that it helps to open, so a small heap fetches, and these few batches would come at once. */
+    private void giveNoBatchesUntilTheCutsAreLogged(long closeNs) {
+        BiPredicate<Peer, Message> before = withheld;
+        withheld = before.or((_, message) -> message instanceof LaneMessage.Batches);
+        agenda.runFor(Duration.ofNanos(closeNs - agenda.nowNs()).plusSeconds(3));
+        withheld = before;
     }
 
     private void shrinkAllHeaps() {

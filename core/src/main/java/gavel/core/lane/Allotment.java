@@ -37,13 +37,23 @@ final class Allotment {
     private long backlogNs;
 
     /** @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need */
-    Allotment(Self self, Supplier<Bidders> bidders, Book book, IntToLongFunction committedCents, Rooms rooms) {
+    Allotment(
+            Self self,
+            Supplier<Bidders> bidders,
+            Book book,
+            IntToLongFunction committedCents,
+            Rooms rooms,
+            long closeNs) {
         this.self = self;
         this.bidders = bidders;
         this.book = book;
         this.room = new Room(Limits.entriesPerOwner(self), rooms);
-        this.changeRoom =
-                new ChangeRoom(Limits.entriesPerOwner(self), self.cluster().quorum(), rooms);
+        this.changeRoom = new ChangeRoom(
+                Limits.entriesPerOwner(self),
+                self.cluster().quorum(),
+                rooms,
+                closeNs,
+                new FirstBids(self, bidders, book));
         this.committedCents = committedCents;
         this.uncounted = new UncountedEntries(self.cluster().size());
     }

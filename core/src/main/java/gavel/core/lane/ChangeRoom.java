@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * The room in one validator's lanes for the replacements and withdrawals of accounts that have no {@link Room} left.
@@ -11,7 +12,7 @@ import java.util.List;
  *   <li>A small part of its account's own. For a withdrawal, also what the account's bids with small deposits have paid
  *       ahead. No other account can use these.
  *   <li>A third of the shared room, as far as the account's bids warrant.
- *   <li>The rest of it, and then whatever is free above a quarter, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
+ *   <li>The rest of it, and then whatever is free beside the accounts' {@link FirstBids}, for withdrawals of bids with real deposits. Those pay nothing ahead, or a standard day would not fit.
  * </ol>
  *
  * The validator that took a bid may be gone, so any quorum together has room for all the account's bids, whoever took them.
@@ -26,12 +27,14 @@ final class ChangeRoom {
     /** Enough that all of a standard day's bids can be withdrawn with every validator up. */
     private static final double SHARED = 3.0 / 16;
 
-    /** Withdrawals that have used the shared room leave this much, which is every account's first bids. */
+    /** Withdrawals that have used the shared room leave at most this much, which is all of a standard shard's first bids. */
     private static final double KEPT_FOR_BIDS = 1.0 / 4;
 
     private final int shared;
     private final int keptForBids;
     private final int quorum;
+    private final long closeNs;
+    private final IntSupplier firstBidsToCome;
 
     /** Those of all auctions, this one included. */
     private final List<ChangeRoom> all;
@@ -46,7 +49,9 @@ final class ChangeRoom {
     private int[] sharedWithdrawals = new int[0];
     private int sharedUsed;
 
-    ChangeRoom(int capacity, int quorum, Rooms rooms) {
+    ChangeRoom(int capacity, int quorum, Rooms rooms, long closeNs, IntSupplier firstBidsToCome) {
+        this.closeNs = closeNs;
+        this.firstBidsToCome = firstBidsToCome;
         this.quorum = quorum;
         this.shared = (int) (SHARED * capacity);
         this.keptForBids = (int) (KEPT_FOR_BIDS * capacity);
@@ -89,8 +94,7 @@ final class ChangeRoom {
      */
     boolean take(int account, int bids, double stake, boolean isWithdrawal, int weight, int free) {
         fit(account);
-        // An eighth more is for their batches.
-        int part = Math.ceilDiv(bids + bids / 8, quorum);
+        int part = partOf(bids);
         int paid = Math.max(paidFor[account], paysAhead(stake) ? part : 0);
         int[] own = isWithdrawal ? ownWithdrawals : ownReplacements;
         if (own[account] < Math.ceilDiv(free, OWN_PARTS) + (isWithdrawal ? paid : 0)) {
@@ -103,12 +107,27 @@ final class ChangeRoom {
         int most = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(paidFor[account] + promised[account], part);
         int unpaid = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(promised[account], paysAhead(stake) ? 0 : part);
         boolean inFirstThird = used < shared / 3 && taken[account] < most;
-        if (!inFirstThird && !(isWithdrawal && (used < shared || free > keptForBids) && taken[account] < unpaid)) {
+        if (!inFirstThird && !(isWithdrawal && taken[account] < unpaid && (used < shared || leavesFirstBids(free)))) {
             return false;
         }
         taken[account] += weight;
         sharedUsed += weight;
         return true;
+    }
+
+    /** Any quorum must have room for them. Those of a later auction can wait until this one has ended. */
+    private boolean leavesFirstBids(int free) {
+        return free > keptForBids
+                || free
+                        > partOf(all.stream()
+                                .filter(room -> room.closeNs <= closeNs)
+                                .mapToInt(room -> room.firstBidsToCome.getAsInt())
+                                .sum());
+    }
+
+    /** A validator's part of so many entries that a quorum shares. An eighth more is for their batches. */
+    private int partOf(int entries) {
+        return Math.ceilDiv(entries + entries / 8, quorum);
     }
 
     private static boolean paysAhead(double stake) {

@@ -2,16 +2,21 @@ package gavel.core.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.Agenda;
 import gavel.core.Host;
 import gavel.core.ManualHost;
+import gavel.core.NetworkedHost;
 import gavel.core.Peer;
+import gavel.core.Reachable;
 import gavel.core.Self;
 import gavel.core.TestCluster;
+import gavel.core.VirtualHost;
 import gavel.core.message.LogMessage.FetchHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +42,21 @@ class FetcherTest {
 
         assertThat(takenFrom).containsExactly(2);
         assertThat(host.sent).isEmpty();
+    }
+
+    @Test
+    void onceASearchHasEndedItsTimerKeepsNothingInMemory() {
+        Agenda agenda = new Agenda();
+        NetworkedHost timers = new NetworkedHost(agenda, new Random(1), VirtualHost.emptyDisk(), (_, _) -> {});
+        Self owner = FIVE.self(1, timers);
+        Fetcher<Long> stopped =
+                new Fetcher<>(owner, Duration.ofSeconds(10), () -> Fetcher.others(owner), FetchHistory::new);
+        stopped.want(1L);
+        stopped.drop(1L);
+        agenda.runFor(Duration.ofSeconds(6));
+
+        assertThat(timers.waiting).isNotEmpty();
+        assertThat(Reachable.from(Fetcher.class, timers.waiting)).isEmpty();
     }
 
     @Test

@@ -41,13 +41,14 @@ class RoomTest {
     private final BitSet refused = new BitSet();
 
     private int busyAnswers;
+    private int firstBidsToCome = FirstBids.OF_AN_ACCOUNT * TRADERS;
     private List<OwnLanes> up = List.of();
     private Census census = Census.of(fundsCents, Limits.ENTRIES_PER_SHARD);
 
     private final class OwnLanes {
         final Rooms rooms = new Rooms();
         Room room = new Room(CAPACITY, rooms);
-        ChangeRoom changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms);
+        ChangeRoom changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms, 1, () -> firstBidsToCome);
         int free = CAPACITY - Proposer.SPARE_ROOM;
         int taken;
 
@@ -70,7 +71,7 @@ class RoomTest {
 
         void beginAnotherAuction() {
             room = new Room(CAPACITY, rooms);
-            changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms);
+            changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms, 1, () -> firstBidsToCome);
         }
 
         boolean change(int account, boolean isWithdrawal) {
@@ -298,6 +299,44 @@ class RoomTest {
         assertThat(leftStanding()).isZero();
     }
 
+    /** Withdrawals in twelves take a twelfth more than their bids did, so 47% is all that any rule could allow. */
+    @ParameterizedTest
+    @CsvSource({"20, true", "100, true", "100, false"})
+    void largeTradersCanWithdrawItAllFromLanesThatAreNearlyHalfFullIfNoFirstBidsAreStillToCome(
+            int traders, boolean othersHaveBid) {
+        begin(VALIDATORS, STANDARD_BIDS, 0);
+        if (othersHaveBid) {
+            IntStream.range(0, FirstBids.OF_AN_ACCOUNT * TRADERS)
+                    .forEach(bid -> place(bid % TRADERS, DEPOSIT_CENTS, BIDS_IN_A_BATCH));
+        } else {
+            // As in a shard that has no other accounts.
+            firstBidsToCome = FirstBids.OF_AN_ACCOUNT * traders;
+        }
+        int left = Limits.ENTRIES_PER_SHARD * 47 / 100
+                - up.stream()
+                        .mapToInt(lanes -> CAPACITY - Proposer.SPARE_ROOM - lanes.free)
+                        .sum();
+        for (int trader = 0; trader < traders; trader++) {
+            while (left > 0 && place(trader, 1_000 * DEPOSIT_CENTS, 1_000)) {
+                left--;
+            }
+        }
+        assertThat(left).isLessThan(Limits.ENTRIES_PER_SHARD / 40);
+        assertThat(leftStanding()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, true"})
+    void withdrawalsLeaveRoomForTheFirstBidsOfAnEarlierAuctionOnly(long otherCloseNs, boolean isTaken) {
+        Rooms rooms = new Rooms();
+        ChangeRoom room = new ChangeRoom(CAPACITY, QUORUM, rooms, 1, () -> 0);
+        var _ = new ChangeRoom(CAPACITY, QUORUM, rooms, otherCloseNs, () -> firstBidsToCome);
+        int bids = Limits.ENTRIES_PER_SHARD;
+        IntStream.range(0, CAPACITY / 4).forEach(_ -> room.take(0, bids, 1, true, 1, CAPACITY));
+
+        assertThat(room.take(0, bids, 1, true, 1, CAPACITY / 8)).isEqualTo(isTaken);
+    }
+
     @Test
     void aRichHundredThatChangeAllTheyMayStillLeaveEveryAccountItsFirstBids() {
         begin(VALIDATORS, STANDARD_BIDS, Long.MAX_VALUE);
@@ -389,6 +428,7 @@ class RoomTest {
             int choice = tried < CONNECTIONS ? (start + tried) % CONNECTIONS : tried;
             OwnLanes lanes = up.get((CONNECTIONS * account + choice) % up.size());
             if (lanes.take(account, depositCents, bidsInABatch)) {
+                firstBidsToCome -= account < TRADERS && entries[account] < FirstBids.OF_AN_ACCOUNT ? 1 : 0;
                 entries[account]++;
                 heldCents[account] += depositCents;
                 return true;

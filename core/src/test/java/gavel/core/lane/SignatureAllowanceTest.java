@@ -28,7 +28,7 @@ class SignatureAllowanceTest {
     void aFloodOfCertificatesIsCutToAFewThousandSignaturesASecondAndCostsNoVotes() {
         int signatures = 0;
         for (int step = 0; step < 800; step++) {
-            for (int message = 0; message < 10; message++) {
+            for (int message = 0; message < 13; message++) {
                 signatures +=
                         bench.lanes.affords(2, certified) ? certified.bundle().signatures() : 0;
             }

@@ -41,6 +41,12 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** The same as share work, so that neither can starve the other. */
     private static final int NICENESS = 10;
 
+    /**
+     * It also counts the wait for this thread, which on busy cores has a thirtieth of one. Handshakes that begin together
+     * take their steps together, so a limit that a crowd outlasts fails nearly all of them, after their work is done.
+     */
+    private static final Duration LONGEST_HANDSHAKE = Duration.ofMinutes(2);
+
     /** One small read in a turn, so that no connection holds a thread, and one that waits holds little. */
     private static final RecvByteBufAllocator READS =
             new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, 8 << 10).maxMessagesPerRead(1);
@@ -98,6 +104,7 @@ final class ConnectionAcceptor implements AutoCloseable {
                 channel.config().setRecvByteBufAllocator(READS);
                 Caller caller = new Caller(channel, loop, table, httpTable);
                 SslHandler handler = tls.newHandler(channel.alloc());
+                handler.setHandshakeTimeoutMillis(LONGEST_HANDSHAKE.toMillis());
                 var _ = loop.register(channel);
                 watcher.opened(channel, Optional.empty());
                 channel.pipeline()

@@ -156,6 +156,10 @@ public final class HttpsServer implements AutoCloseable {
         heldBytes.resize(bounds.heldBytes());
     }
 
+    long heldBytes() {
+        return heldBytes.total();
+    }
+
     public int connections() {
         return acceptor.connections();
     }

@@ -6,9 +6,9 @@ package gavel.node.net;
  */
 final class Peak {
     /** So many are part of what any connection costs. */
-    private static final int FREE = 64;
+    static final int FREE = 64;
 
-    private static final int BYTES_FOR_EACH = 48;
+    static final int BYTES_FOR_EACH = 48;
 
     private final Caller caller;
     private final Quota heldBytes;

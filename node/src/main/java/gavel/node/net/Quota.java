@@ -60,6 +60,10 @@ final class Quota {
                 .forEach(it -> it.orElseThrow().drop());
     }
 
+    synchronized long total() {
+        return total;
+    }
+
     synchronized void forget(Caller caller) {
         Holding holding = held.remove(caller);
         total -= holding == null ? 0 : holding.amount();

@@ -9,6 +9,7 @@ import gavel.core.Peer;
 import gavel.core.lane.Limits;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
+import io.netty.handler.ssl.SslHandler;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.net.Socket;
@@ -37,6 +38,7 @@ class IdleStateTest {
     private static final int HELD_BYTES = 64 << 20;
 
     private final Queue<RoutingContext> asked = new ConcurrentLinkedQueue<>();
+    private final Queue<Caller> callers = new ConcurrentLinkedQueue<>();
     private final List<Socket> sockets = new ArrayList<>();
     private Site site;
     private HttpsServer server;
@@ -45,7 +47,12 @@ class IdleStateTest {
     void listen(@TempDir Path folder) throws IOException {
         site = LocalRoster.create(folder, 3, 2, 1).site(new Peer(1, 0));
         server = new HttpsServer(site, bounds(HTTP_PLACES, HELD_BYTES));
-        server.listen(router -> router.route().handler(asked::add), _ -> {});
+        server.listen(
+                router -> router.route().handler(http -> {
+                    callers.add(Caller.of(http).orElseThrow());
+                    asked.add(http);
+                }),
+                _ -> {});
     }
 
     @AfterEach
@@ -90,17 +97,13 @@ class IdleStateTest {
         for (int stream = 0; stream < streams; stream++) {
             requests.append(get(2 * stream + 1));
         }
-        Socket socket = connect(requests.toString());
+        connect(requests.toString());
         await("all are open", () -> asked.size() == streams);
         asked.forEach(request -> request.response().end());
-        for (int answered = 0; answered < streams; ) {
-            ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(9));
-            socket.getInputStream().skipNBytes(header.getInt(0) >>> 8);
-            answered += header.get(3) == HEADERS ? 1 : 0;
-        }
+        long grownBytes = (long) Peak.BYTES_FOR_EACH * (streams - Peak.FREE);
+        await("nothing else is held", () -> server.heldBytes() == grownBytes);
 
-        // Less than its tables take, and more than the last few requests may still hold.
-        server.resize(bounds(HTTP_PLACES, 16 << 10));
+        server.resize(bounds(HTTP_PLACES, (int) grownBytes - 1));
         await("it is closed", () -> server.connections() == 0);
     }
 
@@ -115,6 +118,16 @@ class IdleStateTest {
 
         server.resize(bounds(1, HELD_BYTES));
         await("all but one are closed", () -> server.connections() == 1);
+    }
+
+    /** A standard day has 7,600 connections to a process, and on busy cores it shakes 70 hands a second. */
+    @Test
+    void aHandshakeMayWaitBehindThoseOfAllTheTraders() throws Exception {
+        connect(PREFACE + settings(0) + get(1));
+        await("it is served", () -> asked.size() == 1);
+
+        assertThat(callers.remove().channel().pipeline().get(SslHandler.class).getHandshakeTimeoutMillis())
+                .isGreaterThan(1_000 * 7_600 / 70);
     }
 
     /** At what was measured for a connection of each kind, and for a request that has been refused but goes on. */
