@@ -19,7 +19,7 @@ The three honest ones stopped hearing each other, 26,832 bids were missed and no
 | jobs | A message stays charged to its sender until the jobs that it began have ended. `ProcessHost.work` does that for every queue |
 | heavy frames | One of over 2 MiB at a time is decoded, on the bulk thread, and the next waits until it is done with |
 | long frames | They go on the bulk link only, and are gathered outside the heap |
-| ticks | They are not held, since votes must not wait for a worker. `TickInbox` bounds each peer's instead |
+| ticks | They are not held, since votes must not wait for a worker. `TickInbox` bounds each peer's instead. The first bound was half of what a process may vote for at once, and failed `VotesTest` |
 
 With the fix the same day missed no bid, and had its result after 2.0 s. So did one whose liar sent messages just under the limit.
 
@@ -29,7 +29,7 @@ With the fix the same day missed no bid, and had its result after 2.0 s. So did 
 | a limit in each record's constructor | The list is built before that runs, and the next new message would lack one |
 | one pool for unfinished frames | A liar that sends slowly would hold it, and to close the largest would let honest ones close each other |
 
-**What six liars can still hold.** 72 MiB in inboxes, 36 for the heavy message and 64 in ticks while the disk is stuck, and 192 MiB outside the heap. A process that is recovering
+**What six liars can still hold.** 72 MiB in inboxes, 36 for the heavy message and 72 in ticks while the disk is stuck, and 192 MiB outside the heap. A process that is recovering
 keeps each peer's answer until it has enough, which is up to 36 MiB from each liar, but has no clients or share work then.
 
 **Cost.** Each frame is passed over twice. Results and listings of over about 4,000 lots are taken from one peer at a time.

@@ -6,6 +6,7 @@ import gavel.core.message.LaneMessage;
 import gavel.protocol.Listing;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
@@ -27,8 +28,8 @@ final class TickInbox {
     /** Seconds of ticks from every peer. Only a process whose disk has stopped comes near it. */
     private static final int MOST_WAITING = 8192;
 
-    /** What one peer's waiting ticks may hold, in entries. It is all that an honest owner has in flight. */
-    static final int MOST_FROM_A_PEER = 16_384;
+    /** What one peer's waiting ticks may hold, in entries. It is a little more than could all get votes at once. */
+    static final int MOST_FROM_A_PEER = Limits.UNCERTIFIED_PER_OWNER + 2 * BatchHeader.MAX_ENTRIES;
 
     /** A full list of votes takes as much memory as so many entries. */
     private static final int VOTES_WEIGHT = 10;

@@ -25,7 +25,7 @@ class TickInboxTest {
                 AUCTION,
                 0,
                 Optional.empty(),
-                Collections.nCopies(1_000, votes(2, first(new LaneId(4, 1), Entries.NONE), 1)),
+                Collections.nCopies(2_000, votes(2, first(new LaneId(4, 1), Entries.NONE), 1)),
                 Optional.empty());
         bench.lanes.onMessage(2, padding);
         bench.lanes.onMessage(2, padding);
