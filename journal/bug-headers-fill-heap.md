@@ -11,4 +11,4 @@ undecoded and is charged to the connection. Netty limits only the bytes of heade
 
 **Cost.** A request of HTTP/1.1 with over 64 header lines may lose its connection. Its body is searched for line ends once more.
 
-**Test.** `UnchargedTrafficTest`.
+**Test.** `UnchargedTrafficTest`. Its cases fail without the limit on lines, and without the charge for what waits.

@@ -14,4 +14,7 @@ forgery ends that. It is then not listened to for a second. A question counts as
 
 The rate for certificates was [later doubled](bug-liars-stop-the-cut.md).
 
-**Test.** `SignatureAllowanceTest`.
+**On real processes.** A copy of the rehearsal got a liar that sends each peer about 95,000 forged signatures a second, in ticks, bundles and questions. Four cold validators shared four cores for a day of 15,000 bids.
+No bid was missed, the median wait was 94 ms and the result came after 1.3 s. With a liar that only omits, those were 95 ms and 1.4 s. Each is one run. A longer day beside other work also missed none, with a median of 2.2 s.
+
+**Test.** `SignatureAllowanceTest`. Each of its three cases fails with its part of the fix taken out.

@@ -22,4 +22,5 @@ A tester saw by reading that `postpone` could then cancel an auction and have it
 **Cost.** The log has not decided such a refusal, and a liar that has the signed order can still log it. So `list` exits with 3 and not with 1. A client of 2.0.0 cannot read
 the new reason, and tries until its time is up. Only the first shard's room is asked. A minority with smaller heaps must still hold every listing that a quorum takes.
 
-**Tests.** Five cases on listings in `SmallHeapTest`. The one that was expected to fail put its listing straight into the pool, and now gives it as the exchange does.
+**Tests.** Five cases on listings in `SmallHeapTest`. The one that was expected to fail put its listing straight into the pool, and now gives it as the exchange does. All five fail with the check taken out.
+The rule for postponements has [since changed](bug-postponement-without-room.md).

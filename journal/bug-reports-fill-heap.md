@@ -20,4 +20,4 @@ The certificates behind a process's latest cut are kept besides.
 
 That cost was a way to stop the cut, and `makeRoom` has since been [replaced](bug-liars-stop-the-cut.md).
 
-**Tests.** Three cases in `HoardedCertificatesTest`: a large report, an owner's claims, and the fullest honest report.
+**Tests.** Three cases in `HoardedCertificatesTest`: a large report, an owner's claims, and the fullest honest report. Each fails with its part of the fix taken out.

@@ -11,4 +11,4 @@ and are the record of its votes in flight. It is then `short of memory`, like a 
 
 **Cost.** If room comes free before the auction ends, it fetches from its peers what is already on its own disk.
 
-**Test.** `SmallHeapTest.startedWithASmallerHeapItReadsOnlyWhatFitsAndCountsAsDown`.
+**Test.** `SmallHeapTest.startedWithASmallerHeapItReadsOnlyWhatFitsAndCountsAsDown`. It fails with the fix taken out.

@@ -20,4 +20,5 @@ machines that are nearly full. The 900 ms were measured on 2.0.0, on separate ma
 **Cost.** A stranger's HTTP request waits for the thread's next look at its sockets.
 
 **Tests.** `HttpsServerTest.strangersGiveWayToAnAccountThatHoldsMoreThanAnyOfThem`, `BodiesTest.strangersGiveWayToAnAccountThatBeganBeforeThem` and `StrangersTurnsTest`, whose second case is expected to fail.
+Each of the three fails with its part of the fix taken out.
 It replaces a test that asked for a thread without strangers. Vert.x cannot move a connection, so the new one counts the strangers that are served first.

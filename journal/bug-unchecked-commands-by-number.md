@@ -10,4 +10,4 @@ The same went for 8 pages of blocks and 2 proposals.
 **Fix.** It also counts bytes, for each validator. Once 4 MiB wait, the next message is dropped, and the log's resends and fetches bring it again.
 A message is measured only if another comes while it waits, since that takes an encoding on the core thread.
 
-**Test.** `PoolTest.onlyAFewMegabytesOfAValidatorsCommandsWaitForTheirCheck`.
+**Test.** `PoolTest.onlyAFewMegabytesOfAValidatorsCommandsWaitForTheirCheck`. It fails with the fix taken out.

@@ -8,4 +8,4 @@
 
 **Fix.** `WaitingWrites` charges a connection for every write that waits for its socket, past the first 16, whoever made it.
 
-**Test.** `UnchargedTrafficTest.soAreTheAnswersToPingsOfHttp2ThatWaitBehindAnUnreadReply`.
+**Test.** `UnchargedTrafficTest.soAreTheAnswersToPingsOfHttp2ThatWaitBehindAnUnreadReply`. It fails with the fix taken out.
