@@ -35,3 +35,5 @@ Dates end in 2059.
 
 **Test.** `ChangeTest`, `HeldChangeTest.evenIfItFollowsThemAtOnce`, `evenIfTheLaterOneIsAReplacement`, `aCountedRevisionIsNotTakenForATime`, `oneThatMayHaveNoneIsSealedAnewIfNoValidatorSays`,
 `RefusalsTest.norDoesACountedChangeBesideADatedOne`, and "a change outranks one that another sender has just made" in `web/test/vectors.test.ts`.
+`RefusalsTest.evenInTheLastSeconds` and "a change outranks an earlier one though its machine's clock is slow" are expected to fail.
+The tester's TypeScript program was rerun without the sealer's `closeNs`, which is gone.

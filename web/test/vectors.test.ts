@@ -107,6 +107,12 @@ test("a change outranks one that another sender has just made", (t) => {
   assert.ok(revision(sealerAt().withdrawal(entry)) > earlier);
 });
 
+const OWN_CLOCK = { todo: "a sealer knows only the clock that it is given" };
+test("a change outranks an earlier one though its machine's clock is slow", OWN_CLOCK, () => {
+  const earlier = revision(sealerAt(() => Date.UTC(2027, 0)).withdrawal(entry));
+  assert.ok(revision(sealerAt(() => Date.UTC(2027, 0) - 5_000).withdrawal(entry)) > earlier);
+});
+
 test("the validators' time corrects a wrong clock, and one liar cannot spoil a right one", async (t) => {
   t.mock.timers.enable({ apis: ["Date"], now: 1e12 });
   const aheadMs = async (offsetMs: (index: number) => number) => {

@@ -123,8 +123,10 @@ class LastInstructionTest extends Market {
         ok("bid place north 130 --reference meant");
         assertThat(refused("bid withdraw typo")).contains("no bid has");
         assertThat(refused("bid place north 310 --reference typo")).contains("you already bid 130.00");
+        ok("bid replace meant 130");
         ok("auction results --wait");
         assertThat(json("account winnings").findValuesAsText("price")).containsExactly("130.00");
+        assertThat(json("bid list").findValuesAsText("status")).containsExactly("withdrawn", "won");
     }
 
     @Test

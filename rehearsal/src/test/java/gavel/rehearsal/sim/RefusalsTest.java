@@ -42,6 +42,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What four real validators say against an entry, in simulated time. The last of them is the one that falls behind. */
 class RefusalsTest implements Machine.Operator {
@@ -186,6 +187,21 @@ class RefusalsTest implements Machine.Operator {
         assertThat(send(LAST, day, day.withdrawal(anna, 0, first.next().next())))
                 .isEqualTo("too_many_bids");
         assertThat(send(LAST, day, day.withdrawal(anna, 0, first.at(0).next()))).isEqualTo("receipt");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "near the close a counted change is judged by a book that may lag",
+            withExceptions = AssertionError.class)
+    void evenInTheLastSeconds() {
+        Entries original = bid(day, anna, 100);
+        Change first = Change.first(slot(day, original));
+        send(1, day, original);
+        run(52 * SECOND);
+        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        send(1, day, seal(day, anna, 100, Optional.of(first.at(0))));
+        agenda.after(100 * MS, obstacle::remove);
+        assertThat(send(LAST, day, day.withdrawal(anna, 0, first))).isNotEqualTo("receipt");
     }
 
     @Test
