@@ -22,3 +22,6 @@ That refused an address of two lines, as a further tester showed, so such a line
 
 **Reading addresses again let a row be dropped,** as a further tester showed: one whose lot has a space and whose amount is refused, such as `1.200`, between two ditto marks.
 Such a line now counts as a row if its figure has a point or a sign, or if the last quote stands at the start of a cell. `TypedTextTest` has both.
+
+**Two ditto marks still gave a row the next one's amount,** if its own was blank or a word, and two in one row hid its deposit, as the next tester showed. Looking for rows inside the cell could not
+find these. Now a quoted cell is refused if each of its quotes would be a whole cell by itself. A sound note that begins and ends with the separator is refused with them.

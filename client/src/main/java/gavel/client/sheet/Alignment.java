@@ -24,8 +24,8 @@ final class Alignment {
             Pattern.compile("[^,]*,([0-9]{3}\\.[0-9]+|000?)[^0-9.]*|(?i)[^,€R]*,.*(€|EUR)");
 
     /** The same for millions, from their first cell to the end of the line. */
-    private static final Pattern LIKELY_MILLIONS =
-            Pattern.compile("[^,]*(,[0-9]{3}){1,3},([0-9]{3}\\.[0-9]+|0[0-9]{2})[^0-9.,]*(,.*)?", Pattern.DOTALL);
+    private static final Pattern LIKELY_MILLIONS = Pattern.compile(
+            "[^,]*(,[0-9]{3}){1,3},([0-9]{3}\\.[0-9]+|0[0-9]{2}|[0-9]{3} ?(€|EUR))[^0-9.,]*(,.*)?", Pattern.DOTALL);
 
     private static final Pattern POINT_OR_SIGN = Pattern.compile("[0-9][.,][0-9]|^-");
     private static final Pattern HAS_CENTS = Pattern.compile("\\.[0-9]");

@@ -66,6 +66,11 @@ final class CsvGrids {
     private static Grid.Line line(CSVRecord row, String text, CSVFormat format) {
         List<Grid.Cell> cells = row.stream().map(Grid.Cell::of).toList();
         String separator = format.getDelimiterString();
+        if (row.stream().anyMatch(cell -> liesBetweenDittos(cell, separator))) {
+            throw new UncheckedIOException(new IOException("row " + row.getRecordNumber()
+                    + " opens a quote that stands alone, like a ditto mark, and takes in the cells after it:"
+                    + " write the text out"));
+        }
         List<String> tall = row.stream()
                 .filter(cell -> cell.contains("\n") || cell.contains("\r"))
                 .toList();
@@ -76,6 +81,16 @@ final class CsvGrids {
             return new Grid.Line(row.getRecordNumber(), cells);
         }
         return new Grid.Line(row.getRecordNumber(), cells, unquoted(row, separator));
+    }
+
+    /** Whether the quotes around it would each be a whole cell, if they were not quotes. */
+    private static boolean liesBetweenDittos(String cell, String separator) {
+        String text = cell.replace(" ", "");
+        String borders = separator + "\r\n";
+        return text.length() > 1
+                && (text.startsWith(separator) || text.endsWith(separator))
+                && borders.indexOf(text.charAt(0)) >= 0
+                && borders.indexOf(text.charAt(text.length() - 1)) >= 0;
     }
 
     /** Only the cells of several lines lose their quotes. The others are sound, whatever they hold. */

@@ -41,6 +41,7 @@ class TypedTextTest {
             lot,amount,note/a,12,00 €                     | "12,00 €" may be one amount or two
             lot,amount,desk,note/a,1,250,000.00           | "1,250" may be one amount or two
             lot,amount,x,y,z/a,1,250,500,100.00           | "1,250" may be one amount or two
+            lot,amount,desk,note/a,1,250,500 €            | "1,250" may be one amount or two
             lot,amount,desk,note/a,2,500,000              | "2,500" may be one amount or two
             lot,amount,deposit/a,1,050                    | "1,050" may be one amount or two
             lot,amount,deposit/b,980/a,1,200              | row 3: "1,200" may be one amount or two
@@ -67,6 +68,7 @@ class TypedTextTest {
             lot,amount,deposit/a,12 €,50 €             | a 12.00 50.00
             lot,amount,note/a,98,"AG/Dock 1, 24E, Kiel"  | a 98.00 -
             lot,amount,mw,note/a,12,250,300            | a 12.00 -
+            lot;amount;note/a;98;";"/b;1;"/x; y/"      | a 98.00 - b 1.00 -
             deposit,amount,lot/9,100.00,a              | a 100.00 9.00
             lot,note,amount,balance/a,March,98         | a 98.00 -
             lot;amount;note;deposit/a;98;March         | a 98.00 -
@@ -103,6 +105,10 @@ class TypedTextTest {
             lot,amount,note/a,"1.234,50","/b,20,"                    | row 2
             lot;note;amount/a;";1O.00/b;";2                          | row 2
             lot;amount;note/a;1;"/b;1.234;"                          | row 2
+            lot;note;amount/z;x;5/a;";/b;";2                         | row 3
+            lot;note;amount/a;";tbd/b;";2                            | row 2
+            lot;amount;note/a;1;"/b;;"                               | row 2
+            lot;amount;by;deposit;note/a;1;";500;"                   | row 2
             lot;amount;note/FR 1;1;"/FR 2;1O;"                       | row 2
             lot;amount;note/FR 1;1;"peak/FR 2;1.200;pipe 12"         | row 2
             """)
