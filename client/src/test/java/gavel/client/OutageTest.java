@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bids that have had to wait go first, and soon. Every time here is simulated. */
 class OutageTest extends OnScriptedCluster {
@@ -56,6 +58,32 @@ class OutageTest extends OnScriptedCluster {
 
         assertThat(fates).allMatch(OutageTest::hasReceipt);
         assertThat(client.requests).hasSizeLessThan(10);
+    }
+
+    /** Otherwise every new bid would cost a busy cluster a whole convoy, and it would stay busy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargeBacklogIsNotSentOverAndOver(boolean someGetIn) {
+        ManualTransport client = new ManualTransport(servers.cluster, SIZE, 1);
+        Entries bid = entry();
+        Entries lucky = entry();
+        client.script = request ->
+                someGetIn && request.entries().equals(lucky) ? acknowledge(request) : refuse(request, Reason.BUSY);
+        int perSecond = 500;
+        int seconds = 5;
+        for (int sent = 0; sent < seconds * perSecond; sent++) {
+            if (sent == (seconds - 1) * perSecond) {
+                client.requests.clear();
+            }
+            var _ = client.send(sent % 50 == 49 ? lucky : bid);
+            client.runMs(1_000 / perSecond);
+        }
+
+        assertThat(client.requests.stream()
+                        .mapToInt(request -> request.entries().count())
+                        .sum())
+                .as("entries sent in the last second")
+                .isBetween(perSecond, 2 * seconds * perSecond);
     }
 
     @Test

@@ -1,24 +1,39 @@
 package gavel.client.policy;
 
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One client's deliveries that wait out an {@link Outage}, in the order in which they began. They go along with whatever
  * the client sends next, so no later bid of its own passes them, and they cost the cluster one request between them.
+ *
+ * <p>A backlog that one convoy cannot hold is paced. Otherwise a client that sends many bids would send a full convoy with
+ * each, and all the rest at each receipt, and a cluster that had been too busy for a moment would stay so.
  */
 final class Backlog {
     /** A request is answered whole, and may be refused after it has crossed the network, so it stays small. */
     private static final int MOST_IN_A_CONVOY = 64;
 
+    private static final int MOST_ASKED_FOR_A_CONVOY = 2 * MOST_IN_A_CONVOY;
+    private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Transport transport;
     private final NavigableMap<Long, Delivery> waiting = new TreeMap<>();
     private long turns;
     private boolean waking;
+    private long filledNs;
+    private long wokenNs;
+
+    /** While a large backlog is being woken, the turn that this has reached. */
+    private OptionalLong reached = OptionalLong.empty();
 
     Backlog(Transport transport) {
         this.transport = transport;
+        this.filledNs = transport.monotonicNs() - PACE_NS;
+        this.wokenNs = filledNs;
     }
 
     long nextTurn() {
@@ -35,11 +50,16 @@ final class Backlog {
 
     /** Fills a request that is about to go to {@code route}. */
     void fill(Convoy convoy, Errands errands, Route route) {
-        for (Delivery delivery : List.copyOf(waiting.values())) {
-            if (convoy.entries() >= MOST_IN_A_CONVOY) {
-                return;
-            }
-            delivery.goAlong(convoy, errands, route);
+        if (reached.isEmpty() && restNs(filledNs) > 0) {
+            return;
+        }
+        filledNs = transport.monotonicNs();
+        Map.Entry<Long, Delivery> next = waiting.ceilingEntry(reached.orElse(0));
+        for (int asked = 0;
+                next != null && asked < MOST_ASKED_FOR_A_CONVOY && convoy.entries() < MOST_IN_A_CONVOY;
+                asked++) {
+            next.getValue().goAlong(convoy, errands, route, reached.isPresent());
+            next = waiting.higherEntry(next.getKey());
         }
     }
 
@@ -47,10 +67,26 @@ final class Backlog {
     void wake() {
         if (!waking && !waiting.isEmpty()) {
             waking = true;
-            var _ = transport.after(0, () -> {
-                waking = false;
-                List.copyOf(waiting.values()).forEach(Delivery::wake);
-            });
+            var _ = transport.after(restNs(wokenNs), this::wakeAll);
         }
+    }
+
+    private void wakeAll() {
+        waking = false;
+        wokenNs = transport.monotonicNs();
+        boolean large = isLarge();
+        for (Map.Entry<Long, Delivery> next : new TreeMap<>(waiting).entrySet()) {
+            reached = large ? OptionalLong.of(next.getKey()) : OptionalLong.empty();
+            next.getValue().wake();
+        }
+        reached = OptionalLong.empty();
+    }
+
+    private boolean isLarge() {
+        return waiting.size() > MOST_IN_A_CONVOY;
+    }
+
+    private long restNs(long lastNs) {
+        return isLarge() ? Math.max(0, lastNs + PACE_NS - transport.monotonicNs()) : 0;
     }
 }

@@ -92,13 +92,19 @@ public final class Delivery {
         new Delivery(routes, errands, parcels).sendOne();
     }
 
-    /** Joins another delivery's request, unless that would be in vain. */
-    void goAlong(Convoy convoy, Errands others, Route route) {
+    /**
+     * Joins another delivery's request, unless that would be in vain.
+     *
+     * @param asWoken whether this takes the place of a {@link #wake}, and so happens once in a wait
+     */
+    void goAlong(Convoy convoy, Errands others, Route route, boolean asWoken) {
         if (others.equals(errands)
+                && !(asWoken && woken)
                 && isStranded()
                 && !refusers.has(route.validator)
                 && flying.stream().noneMatch(attempt -> attempt.route.equals(route))
                 && !isOver()) {
+            woken |= asWoken;
             waves++;
             awaitWave(board(convoy, route, false));
             if (isInOutage()) {
