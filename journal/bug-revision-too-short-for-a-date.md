@@ -36,4 +36,4 @@ Dates end in 2059.
 **Test.** `ChangeTest`, `HeldChangeTest.evenIfItFollowsThemAtOnce`, `evenIfTheLaterOneIsAReplacement`, `aCountedRevisionIsNotTakenForATime`, `oneThatMayHaveNoneIsSealedAnewIfNoValidatorSays`,
 `RefusalsTest.norDoesACountedChangeBesideADatedOne`, and "a change outranks one that another sender has just made" in `web/test/vectors.test.ts`.
 `RefusalsTest.evenInTheLastSeconds` and "a change outranks an earlier one though its machine's clock is slow" are expected to fail.
-The tester's TypeScript program was rerun without the sealer's `closeNs`, which is gone.
+The tester's TypeScript program was rerun without the sealer's `closeNs`, which is gone. The script in which 2.0.0 changes a bid after 3.0.0 has done so now stops at that step, since the change is refused.

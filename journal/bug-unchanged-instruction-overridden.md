@@ -11,7 +11,12 @@ Both commands exited with 0. The standby's desk started, and 1,900 was charged t
 which names the slot that is to stand. The lanes, the book and the walk take it for a replacement with that slot's deposit, so funds need no new rule. One last step of the tally puts the named bid in its place.
 The trader's store ranks it among the changes, and resends it like one, but lists only the bid.
 
-It also overrides another copy's earlier change that has a receipt. The bid then has its first rank again, which is the rank that this amount was acknowledged with.
+An independent model tester found three faults in the first version.
+
+- A bid that had been withdrawn or replaced came back with its first rank, so a ladder of early prices could win any tie. The walk now notes when an affirmation finds its bid out, and ties go by that affirmation.
+  The row keeps its place, since a receipt promises it.
+- An unconfirmed repeat hid a confirmed withdrawal, and the bid could be re-priced again. Any of the last withdrawals in a row now counts.
+- The desk left out an unchanged row if another copy's change arrived during the preview. Only the folder's own change does that now.
 
 **What lost.**
 
@@ -25,4 +30,4 @@ It also overrides another copy's earlier change that has a receipt. The bid then
 **Cost.** Each unchanged row is now an entry, with its room and its row in the result. Such rows are sent after the others. Where no room is left, a repeat that used to succeed is unconfirmed.
 A folder that has not seen another copy's affirmation is an old copy, as after any change.
 
-**Test.** `RulesTest` (the random days, and `anAffirmedBidOutlastsEarlierChangesAndKeepsItsRankInATie`), and `HeldChangeTest.askingForWhatStandsOverridesTheStandbysUnsentChange` with the four cases after it.
+**Test.** `RulesTest` (the random days, and `anAffirmedBidOutlastsEarlierChangesAndKeepsItsRankInATie` and `butOneThatHadBeenOutRanksFromItsComeback`), and `HeldChangeTest.askingForWhatStandsOverridesTheStandbysUnsentChange` with the six cases after it.

@@ -156,6 +156,26 @@ class HeldChangeTest extends Market {
     }
 
     @Test
+    void alsoIfThatChangeArrivesDuringThePreview() throws IOException {
+        Path standby = standby("during");
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        List<Repricing> same = List.of(new Repricing(BidName.of("north"), new Money(10_000), Optional.empty()));
+        List<Bids.PlannedChange> plan = withBids(bids -> bids.planReplacing(same, false));
+        withBids(standby, HeldChangeTest::resend);
+        withBids(HeldChangeTest::refresh);
+        withBids(bids -> bids.replaceAsPlanned(plan, false, Progress.NONE));
+        assertThat(latest(standby)).containsExactly("100.00");
+    }
+
+    @Test
+    void aBidStaysWithdrawnThoughARepeatOfThatHasNoReceipt() throws IOException {
+        standby("stays");
+        given(RECENTLY, bids -> bids.withdraw("north"));
+        weather.withoutReceipts(() -> run("bid withdraw north"));
+        assertThat(refused("bid replace north 190")).contains("the bid is withdrawn");
+    }
+
+    @Test
     void andSoDoesWithdrawingAWithdrawnBid() throws IOException {
         Path standby = standby("anew");
         given(LONG_AGO, bids -> bids.withdraw("north"));

@@ -188,7 +188,7 @@ public final class Bids {
                 .toList());
     }
 
-    /** Makes the changes of a plan. A repeat is left out if it would undo a change that the folder has had since. */
+    /** Makes the changes of a plan. A repeat is left out if it would undo a change that this folder has made since. */
     public List<OwnBid> replaceAsPlanned(List<PlannedChange> plan, boolean force, Progress progress) {
         List<Repricing> repricings = store.locked(() -> plan.stream()
                 .filter(change -> !change.repeat() || !isChangedSince(change.slot()))

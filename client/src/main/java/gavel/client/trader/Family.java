@@ -247,12 +247,12 @@ final class Family {
         return a.revision() > 0 && a.revision() == b.revision() && a.original().equals(b.original());
     }
 
-    /** The replacements and withdrawals that take precedence over this slot. */
+    /** This folder's replacements and withdrawals that take precedence over this slot. */
     Stream<Sealed> changesAfter(Digest slot) {
         return members().stream()
                 .dropWhile(entry -> !entry.slot().equals(slot))
                 .skip(1)
-                .filter(entry -> !store.isAffirmation(entry));
+                .filter(entry -> !store.isFound(entry) && !store.isAffirmation(entry));
     }
 
     /** Whether this folder has sealed a later instruction. */
@@ -311,10 +311,10 @@ final class Family {
     /** Whether a withdrawal has a receipt, and no later instruction may stand. */
     boolean isWithdrawn() {
         return lastUnchecked().filter(store::isOwnBid).isEmpty()
-                && last(entry -> ownState(entry) != State.REFUSED)
-                        .filter(entry ->
-                                entry.isWithdrawal() && store.receipt(entry).isPresent())
-                        .isPresent();
+                && members().reversed().stream()
+                        .filter(entry -> ownState(entry) != State.REFUSED)
+                        .takeWhile(Sealed::isWithdrawal)
+                        .anyMatch(entry -> store.receipt(entry).isPresent());
     }
 
     /** Whether another copy's last change is a withdrawal, which nothing from this folder overrides. */

@@ -75,8 +75,8 @@ record Placements(
             if (!kept.stream().allMatch(store::wasNeverSent)) {
                 throw new ClusterException(
                         false,
-                        ("%d of the bids have no receipt and were not sent again, since this folder has proved to be an old copy. "
-                                        + "They may still count. See 'gavel bid list', and withdraw them or give them again")
+                        ("%d of the bids have no receipt and may still count, but are held back, since this folder has proved to be an old copy. "
+                                        + "See 'gavel bid list', and withdraw them or give them again")
                                 .formatted(kept.size()));
             }
             if (!kept.isEmpty()) {

@@ -119,7 +119,6 @@ record Revisions(BidStore store) {
     private boolean isOutdated(Family family, Repricing repricing) {
         return repricing.shown().stream()
                 .flatMap(family::changesAfter)
-                .filter(entry -> !store.isFound(entry))
                 .anyMatch(
                         entry -> entry.isWithdrawal() || !entry.wish().amount().equals(repricing.amount()));
     }

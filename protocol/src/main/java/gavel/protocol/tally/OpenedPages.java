@@ -47,14 +47,16 @@ public final class OpenedPages {
         return encode(pages.amounts(leaf, byLane));
     }
 
-    /** A lot's rows come in rank order, so only a higher amount displaces the best so far. */
     private void weigh(int leaf, long[] cents) {
         Paging paging = pages.paging;
         int lot = paging.lotOf(leaf) - pages.fromLot;
         int first = paging.firstRow(leaf);
         for (int i = 0; i < cents.length; i++) {
-            if (cents[i] > bestCents[lot] && isValid(pages.slot(first + i), cents[i])) {
-                bestSlots[lot] = pages.slot(first + i);
+            int slot = pages.slot(first + i);
+            if (cents[i] >= bestCents[lot]
+                    && isValid(slot, cents[i])
+                    && (cents[i] > bestCents[lot] || paging.standings().winsTie(slot, bestSlots[lot]))) {
+                bestSlots[lot] = slot;
                 bestCents[lot] = cents[i];
             }
         }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A replacement is judged with the deposit freed that it would take the place of. If it is unfunded, it has
  *       changed nothing.
  *   <li>An affirmation is judged as a replacement. If it stands, the bid that it affirms does so in its place.
+ *       In a tie that bid ranks from when it last began to stand.
  * </ul>
  *
  * <p>An account has one key in an auction, and no rule looks beyond one account. If its funds cover every deposit under
@@ -41,6 +42,9 @@ public final class Standings {
 
     /** For each slot, a {@link Standing}'s ordinal. */
     private final byte[] standings;
+
+    /** For each bid that had been out, and its affirmations: the one that brought it back, plus one. Few cuts need it. */
+    private int @Nullable [] comebacks;
 
     /**
      * Applies the rules.
@@ -92,7 +96,22 @@ public final class Standings {
                 register.slot(slot),
                 name(register.key(slot)),
                 new Money(amountCents),
-                register.copies().rank(slot, shard));
+                register.copies().rank(tieSlot(slot), shard));
+    }
+
+    boolean winsTie(int slot, int other) {
+        return register.copies().ranksBefore(tieSlot(slot), tieSlot(other));
+    }
+
+    private int tieSlot(int slot) {
+        return comebacks == null || comebacks[slot] == 0 ? slot : comebacks[slot] - 1;
+    }
+
+    private void setTieSlot(int slot, int from) {
+        if (comebacks == null) {
+            comebacks = new int[standings.length];
+        }
+        comebacks[slot] = from + 1;
     }
 
     private int account(VerifyingKey key) {
@@ -185,6 +204,9 @@ public final class Standings {
                 standing = judgeBid(slot, freedCents);
             }
             if (standing != Standing.UNFUNDED) {
+                if (register.isAffirmation(slot)) {
+                    noteSince(slot, ownBid && standing(old) == Standing.FUNDED ? old : SlotTable.ABSENT);
+                }
                 latest.put(slot);
                 leftCents[key] += freedCents;
                 if (ownBid) {
@@ -193,6 +215,17 @@ public final class Standings {
                 }
             }
             return standing;
+        }
+
+        /** @param old what stood until this affirmation, if anything did */
+        private void noteSince(int slot, int old) {
+            int bid = register.affirmed(slot);
+            boolean follows = old != SlotTable.ABSENT && register.isAffirmation(old) && register.affirmed(old) == bid;
+            if (follows && comebacks != null) {
+                comebacks[slot] = comebacks[old];
+            } else if (!follows && old != bid) {
+                setTieSlot(slot, slot);
+            }
         }
 
         /** No deposit moves here. It makes an overridden change read the same, whenever it arrived. */
@@ -215,6 +248,9 @@ public final class Standings {
         if (standing(slot) == Standing.FUNDED && mayAffirm(slot, bid)) {
             set(bid, Standing.FUNDED);
             set(slot, Standing.APPLIED);
+            if (comebacks != null && comebacks[slot] != 0 && winsTie(bid, slot)) {
+                setTieSlot(bid, tieSlot(slot));
+            }
         } else if (standing(slot) == Standing.FUNDED || standing(slot) == Standing.WITHDRAWN) {
             set(slot, Standing.VOID);
         }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The rules written for reading, not speed. It knows nothing of shards, and recounts the deposits at every step. */
 final class NaiveRules {
@@ -28,6 +29,9 @@ final class NaiveRules {
     private final List<Entry> effective = new ArrayList<>();
 
     private final Set<Entry> unfunded = new HashSet<>();
+
+    /** For an affirmation of a bid that had been out, the one that brought it back. */
+    private final Map<Entry, Entry> comebacks = new HashMap<>();
 
     NaiveRules(List<Ranked> cut, long[] funds, boolean listedSinceUpgrade) {
         this.listedSinceUpgrade = listedSinceUpgrade;
@@ -56,11 +60,30 @@ final class NaiveRules {
                         && reserve >= 0
                         && row.entry().amount() >= reserve)
                 .min(Comparator.comparingLong((Ranked row) -> -row.entry().amount())
-                        .thenComparing(Ranked::rank));
+                        .thenComparing(row -> tieRank(row.entry().slot())));
         return rows.stream()
                 .map(row -> row(
                         row.entry(), row.rank(), winner.equals(Optional.of(row)) ? Status.WON : status(row.entry())))
                 .toList();
+    }
+
+    Rank tieRank(Digest slot) {
+        Ranked bid = ranked(slot);
+        return Stream.concat(
+                        Stream.of(bid.entry()),
+                        comebacks.keySet().stream()
+                                .filter(change -> affirms(change, bid.entry()))
+                                .map(comebacks::get))
+                .map(entry -> ranked(entry.slot()).rank())
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private Ranked ranked(Digest slot) {
+        return counted.stream()
+                .filter(row -> row.entry().slot().equals(slot))
+                .findAny()
+                .orElseThrow();
     }
 
     private RevealedRow row(Entry entry, Rank rank, Status status) {
@@ -89,6 +112,16 @@ final class NaiveRules {
         if (effective.stream().anyMatch(other -> areRivals(entry, other) && other.revision() >= entry.revision())) {
             return;
         }
+        entry.affirms()
+                .ifPresent(bid -> effective.stream()
+                        .filter(other -> other.account() == entry.account() && !isOut(other))
+                        .filter(other ->
+                                areRivals(entry, other) || entry.replaces().equals(Optional.of(other.slot())))
+                        .filter(other -> other.affirms().orElse(other.slot()).equals(bid))
+                        .findAny()
+                        .map(other -> Optional.ofNullable(comebacks.get(other)))
+                        .orElse(Optional.of(entry))
+                        .ifPresent(since -> comebacks.put(entry, since)));
         effective.add(entry);
         long held = effective.stream()
                 .filter(other -> other.account() == entry.account()

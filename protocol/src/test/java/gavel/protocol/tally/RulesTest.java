@@ -67,7 +67,10 @@ class RulesTest {
                         .isEqualTo(rows.stream()
                                 .filter(row -> row.status() == Status.WON)
                                 .map(row -> new Offer(
-                                        row.slot(), row.account(), row.amount().orElseThrow(), row.rank()))
+                                        row.slot(),
+                                        row.account(),
+                                        row.amount().orElseThrow(),
+                                        model.tieRank(row.slot())))
                                 .findAny());
                 rows.forEach(row -> seen.add(row.status()));
                 for (int account = 0; account < FUNDS.length; account++) {
@@ -97,8 +100,21 @@ class RulesTest {
         Entry rival = bid(4, 60, 20);
         assertThat(statuses(DAY, List.of(kept, rival, affirmation, raised)))
                 .containsExactly(Status.WON, Status.LOST, Status.APPLIED, Status.WITHDRAWN);
-        assertThat(statuses(DAY, List.of(kept, rival, raised, affirmation)))
-                .containsExactly(Status.WON, Status.LOST, Status.WITHDRAWN, Status.APPLIED);
+        Entry again = revised(Change.MAX_COUNTED + 3, replacement(kept, 60, 0)).affirming(kept);
+        assertThat(statuses(DAY, List.of(kept, rival, affirmation, raised, again)))
+                .containsExactly(Status.WON, Status.LOST, Status.VOID, Status.WITHDRAWN, Status.APPLIED);
+    }
+
+    @Test
+    void butOneThatHadBeenOutRanksFromItsComeback() {
+        Entry kept = bid(0, 60, 20);
+        Entry back = revised(Change.MAX_COUNTED + 1, replacement(kept, 60, 0)).affirming(kept);
+        Entry again = revised(Change.MAX_COUNTED + 2, replacement(kept, 60, 0)).affirming(kept);
+        Entry rival = bid(4, 60, 20);
+        for (Entry out : List.of(revised(1, withdrawal(0, kept)), revised(1, replacement(kept, 60, 5)))) {
+            assertThat(statuses(kept, out, rival, back, again)).startsWith(Status.LOST);
+            assertThat(statuses(kept, out, back, rival, again)).startsWith(Status.WON);
+        }
     }
 
     @Test
