@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.Mark;
 import gavel.core.Self;
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.BatchId;
@@ -222,11 +223,21 @@ final class Receipts {
 
     /**
      * Whether this process's own lane has had no receipt for too long, with a batch out. A lane that is slow but moves
-     * is not stalled: that is most often the whole cluster's pace, and its clients would fare no better elsewhere.
+     * is not stalled: that is most often the whole cluster's pace, and its clients would fare no better elsewhere. But
+     * it keeps only about a batch out. With more, its waits would grow until every entry had been copied into other lanes.
      */
     boolean isStalled() {
-        long waitNs = Math.min(ownAgeNs(), self.host().monotonicNs() - ownReceiptNs);
-        return waitNs >= Math.max(STALLED_NS, 2 * Math.min(ownWaitNs.value(), HOPELESS_NS / 2));
+        long ageNs = ownAgeNs();
+        long waitNs = Math.min(ageNs, self.host().monotonicNs() - ownReceiptNs);
+        return waitNs >= Math.max(STALLED_NS, 2 * Math.min(ownWaitNs.value(), HOPELESS_NS / 2))
+                || (ageNs >= STALLED_NS && ownEntriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
+    }
+
+    private int ownEntriesOut() {
+        return ownWaits.stream()
+                .filter(this::isOpen)
+                .mapToInt(wait -> wait.batch.header().count())
+                .sum();
     }
 
     /** Until there has been a receipt, this process's own disk is the only guide to how long its peers must be silent. */

@@ -11,6 +11,7 @@ import static gavel.core.lane.Bench.PEERS;
 import static gavel.core.lane.Bench.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -70,6 +71,23 @@ class TimelyReceiptsTest {
             }
         }
         assertThat(replies.subList(5, 20)).allMatch(reply -> reply.words().equals(List.of("receipt")));
+    }
+
+    @Test
+    void aSlowLaneThatMovesTakesNoMoreWhileItHasAFullBatchOut() {
+        bench.send(1, bid);
+        bench.run(TICK_MS);
+        Batch first = bench.ownBatches().getFirst();
+        for (int request = 0; request < 4; request++) {
+            bench.send(1, Batches.bids(Batches.ACCOUNT, Threshold.FULL_BATCH.standard() / 4));
+        }
+        bench.run(700);
+        PEERS.forEach(peer -> bench.deliver(votes(peer, first, 40)));
+        bench.ack(first, 40, 2, 3, 4);
+        assertThat(bench.ownEntries().count()).isGreaterThan(Threshold.FULL_BATCH.standard());
+
+        Reply reply = bench.send(2, bid(0));
+        assertThat(reply.words()).containsExactly("busy");
     }
 
     @Test
