@@ -13,6 +13,9 @@ do not count as holders, so the command never calls such a cancellation certain.
 Two more faults lay beside it. A validator that had voted for a drop still said that it held a cancellation which that drop would end.
 And one that had missed a drop kept the ended attempt on its disk in place of the new one.
 
+**The command could not reach validators that had restarted in the outage,** as the next tester showed. They take a cancellation, but it first looked the auction up, which they refuse.
+Given an id, it now goes on when too few answer. Given a name, it says to use the id. `LostQuorumTest` covers both.
+
 **An option that lost.** Dating it by the validators' clocks would let liars choose the date.
 
 **Cost.** One more question to each validator, and up to 2 s if one is silent. Clients up to 2.0.0 sign no height in any order, so only dates can place theirs.

@@ -272,14 +272,36 @@ final class AuctionOrders {
 
         @Override
         protected Exit run(Client client) {
-            AuctionInfo auction = Futures.await(client.reader().auction(name));
+            AuctionInfo auction;
+            try {
+                auction = Futures.await(client.reader().auction(name));
+            } catch (ClusterException e) {
+                if (e.isRefusal()) {
+                    throw e;
+                }
+                return runUnseen(client, e);
+            }
             if (!auction.hasEnded() && !auction.id().toString().equals(name)) {
                 refuseARepeatForANamesake(client, auction);
             }
+            return conclude(client, cancel(client, auction, reason), auction.name());
+        }
+
+        /** A validator that has restarted in an outage tells of no auction, but takes a cancellation. */
+        private Exit runUnseen(Client client, ClusterException unanswered) {
+            if (!name.matches("[0-9a-f]{64}")) {
+                throw new ClusterException(
+                        false,
+                        unanswered.getMessage() + ". To cancel it all the same, give its id in place of its name");
+            }
+            return conclude(client, cancelUnseen(client, Digest.fromHex(name), reason), name);
+        }
+
+        private Exit conclude(Client client, boolean changed, String auction) {
             Exit exit = report(
-                    cancel(client, auction, reason),
-                    "Cancelled " + auction.name() + ". Every deposit is free again.",
-                    auction.name() + " was cancelled already.");
+                    changed,
+                    "Cancelled " + auction + ". Every deposit is free again.",
+                    auction + " was cancelled already.");
             nameValidatorsWithoutIt(client);
             return exit;
         }

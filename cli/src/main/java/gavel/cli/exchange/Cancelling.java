@@ -9,6 +9,7 @@ import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +23,28 @@ abstract class Cancelling extends ExchangeAction {
 
     /** Says whether it changed anything. If the log does not decide, the command ends with how many hold the order. */
     final boolean cancel(Client client, AuctionInfo auction, String reason) {
+        boolean changed = cancel(client, auction.id(), auction.name(), auction.hasEnded(), reason);
+        cancelled = auction;
+        return changed;
+    }
+
+    /** The same for an auction that too few validators could be asked about. */
+    final boolean cancelUnseen(Client client, Digest auction, String reason) {
+        boolean changed = cancel(client, auction, auction.toString(), false, reason);
+        cancelled = Futures.await(client.reader().auction(auction.toString()));
+        return changed;
+    }
+
+    private boolean cancel(Client client, Digest auction, String name, boolean hasEnded, String reason) {
         Cluster cluster = client.cluster();
-        Cancellation sent = client.exchange(key()).cancel(auction.id(), reason);
+        Cancellation sent = client.exchange(key()).cancel(auction, reason);
         var _ = sent.holders().thenAccept(holders -> {
             if (holders.answered() < cluster.quorum()) {
                 var _ = sent.outcome().orTimeout(WITHOUT_QUORUM_S, TimeUnit.SECONDS);
             }
         });
         try {
-            boolean changed = changed(Futures.await(sent.outcome()));
-            cancelled = auction;
-            return changed;
+            return changed(Futures.await(sent.outcome()));
         } catch (ClusterException e) {
             if (e.isRefusal()) {
                 throw e;
@@ -41,10 +53,10 @@ abstract class Cancelling extends ExchangeAction {
             if (holders.answered() >= cluster.quorum()) {
                 note("The log gave no outcome: " + e.getMessage());
             }
-            String standing = auction.hasEnded()
-                    ? auction.name() + " has ended already, but no quorum answers."
+            String standing = hasEnded
+                    ? name + " has ended already, but no quorum answers."
                     : "no quorum has logged the cancellation of %s yet. %s"
-                            .formatted(auction.name(), prospects(cluster, holders));
+                            .formatted(name, prospects(cluster, holders));
             throw new Failure(
                     Exit.UNAVAILABLE, standing + " " + howToRepeat() + " once a quorum is back: it cannot act twice.");
         }

@@ -23,7 +23,8 @@ class LostQuorumTest {
             start(admin);
             Files.writeString(folder.resolve("lots.csv"), "lot,reserve\nnorth,100\n");
             Instant close = Instant.now().plusSeconds(15);
-            admin.ok("exchange list @lots.csv --name day --close " + close + EXCHANGE);
+            String id = admin.ok("exchange list @lots.csv --name day --close " + close + EXCHANGE)
+                    .replaceFirst("(?s).*id (\\w{64}).*", "$1");
             admin.stop(config("a"), config("b"));
 
             String postpone = "exchange postpone @lots.csv --name day --reason Outage --close "
@@ -35,6 +36,10 @@ class LostQuorumTest {
                     "held by 2 of 4 validators. The auction will be cancelled when a quorum returns, unless one of them"
                             + " lies or loses its disk: to rule that out takes 3. Give the very same command again");
             admin.stop(config("c"), config("d"));
+            admin.launch(config("c"));
+            admin.refused("exchange cancel day --reason Outage" + EXCHANGE, 3, "give its id");
+            admin.refused("exchange cancel " + id + " --reason Outage" + EXCHANGE, 3, "held by 1 of 4");
+            admin.stop(config("c"));
             Thread.sleep(Math.max(0, Instant.now().until(close).toMillis()));
             admin.start(config("a"), config("c"), config("d"));
 
