@@ -12,8 +12,10 @@ The opposite showed too. An auction of 50,000 lots was cancelled, today's bids t
 **Fix.** The namesake is looked up by its name. The exemption ends with a new listing, or once bids have taken a sixteenth of the limit. The successor may add a 64th of the limit, which with full heaps is more
 than any auction has. On smaller ones `postpone` asks for the heaps first, and refuses before it cancels anything.
 
+What the bids took at the cancellation was first kept in memory only. Another model tester restarted the validators between the two orders, and got `no_room`. It is now stored.
+
 To ask how much room there is just then was rejected, since bids can take it between the two orders. To keep a cancelled auction's room for it would take from the exchange its one way to make room.
 
 **Cost.** A postponement can take that 64th and that sixteenth of the room for withdrawals. If its command is repeated much later, beside a shard that has meanwhile become half full, it can still be answered `no_room`. With small heaps and other auctions open, `postpone` refuses some files that would have fitted.
 
-**Tests.** `SmallHeapTest.soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots`, the two cases after it, and `AddedLotsTest`.
+**Tests.** `SmallHeapTest.soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots`, the three cases after it, and `AddedLotsTest`.

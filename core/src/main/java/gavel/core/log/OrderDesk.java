@@ -2,6 +2,7 @@ package gavel.core.log;
 
 import gavel.core.Host;
 import gavel.core.Self;
+import gavel.core.Table;
 import gavel.core.lane.Limits;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -16,7 +17,6 @@ import gavel.protocol.log.Commit;
 import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,9 @@ final class OrderDesk {
     /** A postponement keeps its room while bids take this part of the limit. In a full heap that is 15 s of the rush. */
     private static final int PARTS_BID_MEANWHILE = 16;
 
+    /** By the height of an auction's cancellation, what the entries took here just then. */
+    private static final Table<Integer> TAKEN = new Table<>("taken-at-cancellation", Integer.class);
+
     private record Callers(Order order, List<Consumer<OrderReply>> replies) {}
 
     private final Self self;
@@ -43,9 +46,6 @@ final class OrderDesk {
     private final IntSupplier entriesTaken;
     private final PeerJobs checking;
     private final Map<Digest, Callers> waiting = new LinkedHashMap<>();
-
-    /** By name, what the entries took when this boot saw an auction cancelled. */
-    private final Map<String, Integer> takenAtCancellation = new HashMap<>();
 
     private int endedSeen;
 
@@ -81,8 +81,10 @@ final class OrderDesk {
 
     void onBlock() {
         for (; endedSeen < ledger.endedCount(); endedSeen++) {
-            if (ledger.ended(endedSeen).cancelled().isPresent()) {
-                takenAtCancellation.put(ledger.ended(endedSeen).name(), entriesTaken.getAsInt());
+            Ended ended = ledger.ended(endedSeen);
+            if (ended.cancelled().isPresent()
+                    && TAKEN.get(self.store(), ended.endedAt()).isEmpty()) {
+                TAKEN.put(self.store(), entriesTaken.getAsInt(), ended.endedAt());
             }
         }
         List<Callers> decided = waiting.values().stream()
@@ -147,16 +149,17 @@ final class OrderDesk {
      */
     private boolean postpones(Listing listing) {
         int added = Limits.freeLotsIn(self.host().heapBytes());
-        int bidSince = entriesTaken.getAsInt() - takenAtCancellation.getOrDefault(listing.name(), 0);
-        return bidSince <= Limits.entriesIn(self.host().heapBytes()) / PARTS_BID_MEANWHILE
-                && cancelledNamesake(listing)
-                        .filter(old -> listing.lots().size() <= old.lots() + added)
-                        .filter(old -> ledger.unsettled().stream()
-                                .allMatch(other -> other.listedAt() < old.endedAt()
-                                        || cancelledNamesake(other.listing())
-                                                .filter(its -> its.listedAt() < old.endedAt())
-                                                .isPresent()))
-                        .isPresent();
+        int bidMeanwhile = Limits.entriesIn(self.host().heapBytes()) / PARTS_BID_MEANWHILE;
+        return cancelledNamesake(listing)
+                .filter(old -> entriesTaken.getAsInt()
+                        <= TAKEN.get(self.store(), old.endedAt()).orElse(0) + bidMeanwhile)
+                .filter(old -> listing.lots().size() <= old.lots() + added)
+                .filter(old -> ledger.unsettled().stream()
+                        .allMatch(other -> other.listedAt() < old.endedAt()
+                                || cancelledNamesake(other.listing())
+                                        .filter(its -> its.listedAt() < old.endedAt())
+                                        .isPresent()))
+                .isPresent();
     }
 
     /** The last auction of this name that has ended, if it was cancelled. */
