@@ -251,6 +251,19 @@ class SmallHeapTest {
     }
 
     @Test
+    void soIsOneThatWasCancelledBeforeARestart() {
+        Digest large = list(LIMIT / 4, Duration.ofHours(1));
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        order(new Instruction.Cancel(large, "postponed"));
+        stop();
+        start(SMALL, hosts.get(SMALL).disk, false);
+        shrinkAllHeaps();
+
+        auctions.clear();
+        assertThat(offer(SMALL, LIMIT / 4)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @Test
     void butNotOneWhoseRoomANewListingHasTaken() {
         order(new Instruction.Cancel(list(2 * LIMIT / 3, Duration.ofHours(1)), "called off"));
         shrinkAllHeaps();
