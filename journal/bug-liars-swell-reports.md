@@ -16,6 +16,9 @@ With the fix that day has its result after 2.4 s. The oversized reply was later 
 That liar showed its 29,831 certificates more slowly and attested no cut, while a third validator was down for 45 s. Both others threw on replies of 47 and 53 MB, and stopped.
 Six earlier tries fell short, because the cut came first or the validators dropped certificates that came faster than their allowance.
 
+The fixed build was given that day of 360 s three times, with the rehearsal's own `hoard` and a third validator killed around the close. Killed just after it, and started 15 or 45 s later, the results came after 6.8 s without it.
+Killed just before, so that the cut needed its report, they came 7.3 s after it was started. No bid was missed.
+
 **Cause.** `Proposer.recordForPeer` had no limit. `Replica` stopped pruning at the seal. `Repair` and `Recovery` put all that they had in one message.
 
 **Fix.**
