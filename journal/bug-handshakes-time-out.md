@@ -17,6 +17,8 @@ So the niceness starves no single account, but a crowd could get almost nothing.
 
 **Fix.** The limit is 2 minutes. The table of connections already bounds unfinished handshakes, and displaces them first. The niceness stays, since [without it a flood costs bids](strangers.md#off-the-bids-threads).
 
+In one more run with three busy loops none failed. That crowd took only 10.4 s, so it shows little.
+
 **Cost.** A bare socket keeps its place for longer, while there are places to spare. A crowd on such cores still takes that long to get in.
 
 **Test.** `IdleStateTest.aHandshakeMayWaitBehindThoseOfAllTheTraders` checks the limit. A test that waited for it would take over 10 s.
