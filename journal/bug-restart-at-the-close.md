@@ -28,9 +28,27 @@ answer: it passed with its own settings, and failed once with the close 79 s soo
 The one then took 18 s to recover, for a reason that the record does not show. The other took 42 s to refill an empty disk, where each settled auction takes at least several heartbeats.
 A soak of four validators with six cores to itself had no calm longer than 7 s.
 
-**What is left.** Voting before the entries are read would need the lanes' headers stored apart from them.
+**A profile** of three validators that restarted on one stored shard of 3,461,217 bids found three things that were done too early or twice.
+
+| work | samples, of about 2,400 | now |
+| --- | --- | --- |
+| hashing and indexing every stored entry before the first vote | 240 | only each lane's last batches. The rest follow in slices while bidding is open, and never after it (`LateIndex`) |
+| filing every entry in the book, which the result does not use, before its chunk could be opened | 254 | as before. Putting it off until the opening had no work was built, and taken out again: `held` then stayed too low for as long as the opening lasted |
+| verifying and writing again the combinations that it had stored | 168 | taken as they are |
+
+| from the same store, on five shared cores | unlock, s after the close entry | result, s after the start | processor time for each, s |
+| --- | --- | --- | --- |
+| before, two runs | 12.0 and 13.2 | 44 and 47 | 67 |
+| with all three changes, two runs | 6.8 and 8.9 | 37 and 44 | 57 and 67 |
+
+With all three, the core thread's samples fell from 763 to 199. The result did not come reliably sooner on these cores, which other work shared. What remains is 7 s to start a JVM, 7 s to read the store, of which
+the collector takes most, and 13 to 20 s to take off the blinds. With three validators each has a third of that last step, restart or not.
+
+Meanwhile a restarted process may propose a copy of an old entry that it has not indexed.
+
+**What is left.** Voting before the entries are read would need the lanes' headers stored apart from them. None of this helps a small day with many restarts, where the time goes to starting and compiling.
 
 **Liars who take turns** were run on real processes for the first time, with that scheme made a lie in a scratch build. With 3 of 10, results came after 5.5 s,
 and after 7.3 s with the honest seven slowed to 15%. That day had 6,000 bids. One of 75,000, which was more than its ten cold validators could take on six cores, had results after 18.3 s and missed 1,142 bids. It had no control, and no full shard has been run so.
 
-**Tests.** `VouchersTest.afterARestartItChecksOnlyWhatItHadNotFoundGood`. Expected to fail: `LastMomentsTest.aStartDoesNotWaitForTheStoredEntriesToBeRead`.
+**Tests.** `VouchersTest.afterARestartItChecksOnlyWhatItHadNotFoundGood`, `LateIndexTest` and `RestartTest.aRestartedValidatorDoesNotStoreItsCombinationsAgain`. Expected to fail: `LastMomentsTest.aStartDoesNotWaitForTheStoredEntriesToBeRead`.

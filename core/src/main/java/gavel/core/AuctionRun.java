@@ -195,7 +195,6 @@ final class AuctionRun {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
             lanes.backlog(opening.shardBacklogNs());
-            lanes.openingIsBusy(opening.isBusy());
             lanes.round();
         }
         return !stopped;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,17 +46,18 @@ final class BookBarrier {
     private final Self self;
     private final Replica replica;
     private final FirmLanes firm;
-    private final Bookkeeper bookkeeper;
+    private final Predicate<Held> isInBook;
     private List<Consumer<Boolean>> gathering = new ArrayList<>();
     private @Nullable Group asked;
     private long askedNs;
     private boolean looking;
 
-    BookBarrier(Self self, Replica replica, FirmLanes firm, Bookkeeper bookkeeper) {
+    /** @param isInBook asked only of certified batches above the firm ones that have been checked */
+    BookBarrier(Self self, Replica replica, FirmLanes firm, Predicate<Held> isInBook) {
         this.self = self;
         this.replica = replica;
         this.firm = firm;
-        this.bookkeeper = bookkeeper;
+        this.isInBook = isInBook;
     }
 
     /** Tells {@code waiter} true, or false if no quorum is in reach or the book does not catch up in some seconds. */
@@ -93,7 +95,7 @@ final class BookBarrier {
             return false;
         }
         for (int number = firm.firm(lane.id()).size() + 1; number <= tip.number(); number++) {
-            if (lane.certified(number).filter(bookkeeper::holdsAhead).isEmpty()) {
+            if (lane.certified(number).filter(isInBook).isEmpty()) {
                 return false;
             }
         }
@@ -115,12 +117,9 @@ final class BookBarrier {
         if (group != null) {
             // Tips that have been reached are struck out.
             group.tips.replaceAll((_, tips) -> tips.stream().allMatch(this::hasReached) ? List.of() : tips);
-            boolean reached = bookkeeper.isCurrent()
-                    && (firm.complete()
-                            || group.tips.values().stream()
-                                            .filter(List::isEmpty)
-                                            .count()
-                                    >= self.cluster().quorum());
+            boolean reached = firm.complete()
+                    || group.tips.values().stream().filter(List::isEmpty).count()
+                            >= self.cluster().quorum();
             if (reached || ++group.looks >= MOST_LOOKS || !self.liveness().hasQuorum()) {
                 asked = null;
                 group.waiters.forEach(waiter -> waiter.accept(reached));

@@ -7,14 +7,11 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.ledger.Bidders;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Enters other lanes' well-signed entries in the {@link Book}, and those of this validator's earlier lanes in its room. */
@@ -35,9 +32,6 @@ final class Bookkeeper {
     /** Those whose keys had no account. A batch can outrun the block that enrols its bidders. */
     private List<Chore> unenrolled = new ArrayList<>();
 
-    /** Firm batches that wait their turn, in the order in which they were checked. */
-    private final Deque<CheckedBatch> putOff = new ArrayDeque<>();
-
     private int accountsKnown;
 
     Bookkeeper(Self self, Supplier<Bidders> bidders, Book book, Allotment allotment) {
@@ -47,30 +41,8 @@ final class Bookkeeper {
         this.allotment = allotment;
     }
 
-    /** A firm batch. It is put off if it may be, or if others have been. */
-    void take(CheckedBatch checked, BooleanSupplier mayWait) {
-        if (isCurrent() && !mayWait.getAsBoolean()) {
-            file(checked);
-        } else {
-            putOff.add(checked);
-        }
-    }
-
-    /** Whether the book has every firm batch that has been checked. */
-    boolean isCurrent() {
-        return putOff.isEmpty();
-    }
-
-    /** Files about so many of the entries that were put off. */
-    void catchUp(int entries) {
-        for (int done = 0; done < entries && !putOff.isEmpty(); ) {
-            CheckedBatch next = putOff.remove();
-            file(next);
-            done += next.batch().entries().count();
-        }
-    }
-
-    private void file(CheckedBatch checked) {
+    /** A firm batch. */
+    void file(CheckedBatch checked) {
         StampedBatch batch = checked.batch();
         LaneId lane = batch.header().lane();
         boolean fromEarlierBoot =

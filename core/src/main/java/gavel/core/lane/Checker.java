@@ -92,17 +92,13 @@ final class Checker implements FirmLanes {
     }
 
     void tick() {
-        if (isFarBehind()) {
-            vouchers.ask();
-        }
-        advance();
-    }
-
-    boolean isFarBehind() {
         long behind = replica.lanes().stream()
                 .mapToLong(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
                 .sum();
-        return behind > self.host().threshold(Threshold.FAR_BEHIND) && !complete();
+        if (behind > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
+            vouchers.ask();
+        }
+        advance();
     }
 
     /** Every firm batch with an earlier stamp has been checked. */

@@ -12,7 +12,6 @@ import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
@@ -57,7 +56,7 @@ public final class Lanes {
     private final Deposits deposits;
     private final Vouchers vouchers;
     private final Checker checker;
-    private final Arrears arrears;
+    private final LateIndex lateIndex;
     private final StalledBatches stalled;
     private final Lookups lookups;
     private @Nullable Owner owner;
@@ -101,12 +100,11 @@ public final class Lanes {
         this.allotment = new Allotment(self, bidders, book, committedCents, heap.rooms(), listing.closeNs());
         this.bookkeeper = new Bookkeeper(self, bidders, book, allotment);
         this.vouchers = new Vouchers(self, replica);
-        this.checker = new Checker(self, replica, vouchers, () -> ended, this::onChecked, onFirm);
-        this.arrears = new Arrears(self, replica, bookkeeper, open);
+        this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
+        this.lateIndex = new LateIndex(self, replica, open);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
-        this.barrier = new BookBarrier(self, replica, checker, bookkeeper);
-        this.lookups =
-                new Lookups(self, replica, book, barrier, receipts, () -> checker.complete() && bookkeeper.isCurrent());
+        this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
+        this.lookups = new Lookups(self, replica, book, barrier, receipts, checker);
         this.deposits = new Deposits(self, bidders, replica, book, allotment, barrier);
     }
 
@@ -213,11 +211,6 @@ public final class Lanes {
         allotment.backlog(backlogNs);
     }
 
-    /** Whether the opening has more work than workers. */
-    public void openingIsBusy(boolean isBusy) {
-        arrears.yieldToOpening(isBusy);
-    }
-
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
         if (owner != null && open.getAsBoolean()) {
@@ -234,7 +227,7 @@ public final class Lanes {
         }
         repair.round();
         checker.tick();
-        arrears.advance();
+        lateIndex.advance();
         allotment.countedUpTo(checker.checkedUpToNs());
         if (replica.isCut()) {
             wake();
@@ -281,7 +274,6 @@ public final class Lanes {
     /** The auction leaves memory. */
     public void stop() {
         repair.stop();
-        arrears.stop();
         allotment.stop();
         lookups.stop();
     }
@@ -353,11 +345,6 @@ public final class Lanes {
         if (signatures > 0) {
             var _ = allowances.spend(peer, signatures * Limits.SIGNATURE_COST);
         }
-    }
-
-    /** The result needs no book. */
-    private void onChecked(CheckedBatch batch) {
-        bookkeeper.take(batch, () -> ended && checker.isFarBehind());
     }
 
     private void onFetched() {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -39,20 +38,19 @@ final class Lookups {
     private final Book book;
     private final BookBarrier barrier;
     private final Receipts receipts;
-    private final BooleanSupplier hasTheCut;
+    private final FirmLanes firm;
     private final WaitingRoom forTheCut = new WaitingRoom();
     private final WaitingRoom forTheBook = new WaitingRoom();
     private final Queue<Question> held = new PriorityQueue<>((a, b) -> Long.signum(a.dueNs() - b.dueNs()));
     private boolean looking;
 
-    /** @param hasTheCut whether the cut is logged, and the book has all of it */
-    Lookups(Self self, Replica replica, Book book, BookBarrier barrier, Receipts receipts, BooleanSupplier hasTheCut) {
+    Lookups(Self self, Replica replica, Book book, BookBarrier barrier, Receipts receipts, FirmLanes firm) {
         this.self = self;
         this.replica = replica;
         this.book = book;
         this.barrier = barrier;
         this.receipts = receipts;
-        this.hasTheCut = hasTheCut;
+        this.firm = firm;
     }
 
     void ask(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
@@ -63,7 +61,7 @@ final class Lookups {
             return;
         }
         boolean mayBeBehind =
-                !hasTheCut.getAsBoolean() && slots.stream().map(this::locate).anyMatch(Optional::isEmpty);
+                !firm.complete() && slots.stream().map(this::locate).anyMatch(Optional::isEmpty);
         if (mayBeBehind && !wait.isPositive() && forTheBook.held() + slots.size() <= HELD_FOR_THE_BOOK) {
             holding = forTheBook.enter(slots.size(), sender, reply);
         }
@@ -81,7 +79,7 @@ final class Lookups {
 
     /** Takes room for a request whose entries may wait for the cut, if there is any. Its reply gives the room back. */
     Optional<Consumer<Answers>> holdEntries(int count, Sender sender, Consumer<Answers> reply) {
-        return hasTheCut.getAsBoolean() ? Optional.of(reply) : hold(count, ENTRIES_HELD_IN_ALL, sender, reply);
+        return firm.complete() ? Optional.of(reply) : hold(count, ENTRIES_HELD_IN_ALL, sender, reply);
     }
 
     /** The auction leaves memory, so no cut will come. */
@@ -106,7 +104,7 @@ final class Lookups {
 
     private void ask(Digest slot, Request.Seat seat, Duration wait, Consumer<Request.Seat> ifAbsent) {
         Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
-        if (!wait.isPositive() || book.locate(slot).isPresent() || hasTheCut.getAsBoolean()) {
+        if (!wait.isPositive() || book.locate(slot).isPresent() || firm.complete()) {
             answer(question, wait.isPositive());
             return;
         }
@@ -118,7 +116,7 @@ final class Lookups {
     }
 
     private boolean look() {
-        boolean complete = hasTheCut.getAsBoolean();
+        boolean complete = firm.complete();
         while (!held.isEmpty()
                 && (complete || self.host().monotonicNs() - held.element().dueNs() >= 0)) {
             answer(held.remove(), complete);

@@ -116,10 +116,6 @@ final class Jobs {
         return isFull() || !waiting.isEmpty();
     }
 
-    boolean isIdle() {
-        return running.isEmpty() && waiting.isEmpty();
-    }
-
     private boolean isFull() {
         // Twice the threads, so that none stands idle while the core thread hands out the next job.
         return running.size() >= Math.min(limit, 2 * host.workers());

@@ -241,11 +241,6 @@ public final class Opening {
         return parts.peers().credibleBacklogNs();
     }
 
-    /** Whether amounts are lacking, and arithmetic for them is running or waiting here. */
-    public boolean isBusy() {
-        return opened == null && !parts.jobs().isIdle();
-    }
-
     public void stop() {
         stopped = true;
         parts.jobs().stop();
