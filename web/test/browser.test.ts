@@ -33,6 +33,41 @@ async function rivalBids(account: string, lot: number, amountCents: bigint) {
   return entry;
 }
 
+/** Returns a board that shows the auction. */
+async function bidsAtTheDesk(name: string, close: string) {
+  today = await market.list(name, close, LOTS);
+  await desk.reload();
+  await desk.getByRole("combobox", { name: "Auction" }).selectOption(today);
+  await see(desk, "You have no bids in this auction.");
+  await desk.getByLabel("Lot", { exact: true }).fill("north");
+  await desk.keyboard.press("Tab");
+  await desk.keyboard.type("1840,50\n");
+  await see(desk, "Check before you send");
+  await desk.locator("[aria-label=Confirm]:focus").waitFor();
+  await desk.keyboard.press("Tab");
+  await desk.keyboard.press("Enter");
+  await row(desk, "north", "1,840.50", "Sealed").waitFor();
+  await Promise.all([rivalBids("solar", 0, 184_050n), rivalBids("wind", 0, 600_000n), rivalBids("tidal", 2, 250_000n)]);
+
+  // A process of the second shard sends the browser on to the first.
+  const board = await market.open(market.board(2, 1));
+  await row(board, "north", "Sealed").waitFor();
+  assert.doesNotMatch(await board.locator("body").innerText(), /hydro|1,840/);
+  return board;
+}
+
+/** Returns the best bid that stands. */
+async function bidsFromTheClient(name: string, close: string) {
+  today = await market.list(name, close, LOTS);
+  const [best, , withdrawn] = await Promise.all([
+    rivalBids("wind", 1, 230_000n),
+    rivalBids("solar", 1, 229_999n),
+    rivalBids("tidal", 1, 300_000n),
+  ]);
+  assert.equal((await market.client.place(market.sealer(today, "tidal").withdrawal(withdrawn))).type, "acknowledged");
+  return best;
+}
+
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4", "--shards", "2");
   await market.enrol(["hydro", ...RIVALS], "100000");
@@ -96,31 +131,7 @@ test("the desk answers only its own page, with its token", async () => {
 });
 
 test("a bid typed at the desk is sealed, and wins on the board", async () => {
-  const board = await beforeClose("today", 25, async (name, close) => {
-    today = await market.list(name, close, LOTS);
-    await desk.reload();
-    await desk.getByRole("combobox", { name: "Auction" }).selectOption(today);
-    await see(desk, "You have no bids in this auction.");
-    await desk.getByLabel("Lot", { exact: true }).fill("north");
-    await desk.keyboard.press("Tab");
-    await desk.keyboard.type("1840,50\n");
-    await see(desk, "Check before you send");
-    await desk.locator("[aria-label=Confirm]:focus").waitFor();
-    await desk.keyboard.press("Tab");
-    await desk.keyboard.press("Enter");
-    await row(desk, "north", "1,840.50", "Sealed").waitFor();
-    await Promise.all([
-      rivalBids("solar", 0, 184_050n),
-      rivalBids("wind", 0, 600_000n),
-      rivalBids("tidal", 2, 250_000n),
-    ]);
-
-    // A process of the second shard sends the browser on to the first.
-    const board = await market.open(market.board(2, 1));
-    await row(board, "north", "Sealed").waitFor();
-    assert.doesNotMatch(await board.locator("body").innerText(), /hydro|1,840/);
-    return board;
-  });
+  const board = await beforeClose("today", 25, bidsAtTheDesk);
   await row(board, "north", "hydro", "1,840.50").waitFor();
   await row(board, "valley", "Unsold").waitFor();
   await board.getByRole("link", { name: "north" }).press("Enter");
@@ -233,6 +244,14 @@ test("the board says why an auction was cancelled, and shows no steps to come", 
   await board.close();
 });
 
+test("the desk and the client bid at the first try when the close is far off", async () => {
+  const board = await bidsAtTheDesk("typed", "+1h");
+  await board.close();
+  await market.gavel("exchange", "cancel", "typed", "--reason", "Done");
+  await bidsFromTheClient("sent", "+1h");
+  await market.gavel("exchange", "cancel", "sent", "--reason", "Done");
+});
+
 test("the client refuses a validator with another's TLS key", async () => {
   const [first, second] = market.cluster.members;
   assert.ok(first && second);
@@ -245,13 +264,7 @@ test("the client's bid stays sealed without a quorum, and wins when it returns",
   t.after(() => signal("SIGCONT"));
   const best = await beforeClose("stalled", 12, async (name, close) => {
     signal("SIGCONT");
-    today = await market.list(name, close, LOTS);
-    const [best, , withdrawn] = await Promise.all([
-      rivalBids("wind", 1, 230_000n),
-      rivalBids("solar", 1, 229_999n),
-      rivalBids("tidal", 1, 300_000n),
-    ]);
-    assert.equal((await market.client.place(market.sealer(today, "tidal").withdrawal(withdrawn))).type, "acknowledged");
+    const best = await bidsFromTheClient(name, close);
     signal("SIGSTOP");
     return best;
   });

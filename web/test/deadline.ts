@@ -6,6 +6,7 @@ const MARGIN_MS = 1_000;
 /**
  * Runs steps that list an auction with the given name and close, and must be over while it is open. If the close comes
  * first they have shown nothing, whether they failed or not, so they start over with another name and a later close.
+ * A step that hangs now and then looks the same, so some test must also take each step with a close that is far off.
  */
 export async function beforeClose<T>(
   prefix: string,

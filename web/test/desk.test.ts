@@ -143,6 +143,7 @@ test("a desk on an old copy withdraws a bid that the copy lacks", async () => {
   const copy = market.backUp("solar");
   await market.bid("solar", auction, "place", "south", "1200");
   const desk = await openAt(auction, await market.desk(copy));
+  await see(desk, "1 bid in this auction that this folder does not have, on south");
   desk.on("dialog", (question) => question.accept());
   await press(desk, "Withdraw the bid on south");
   await see(desk, "Withdrawn in lacking, with a verified receipt: 1 of 1 bid");
