@@ -149,8 +149,8 @@ final class Rush implements SimulatedClient.Front {
             });
         }
         runUntil(timeNs(-1));
-        while (fates < count && agenda.step(Long.MAX_VALUE)) {
-            // A receipt can follow the close.
+        while (fates < count && agenda.step(timeNs(1_000))) {
+            // A receipt can follow the close. A bid that has none a second later counts as missed.
         }
     }
 
