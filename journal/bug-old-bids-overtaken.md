@@ -27,6 +27,10 @@ On six cores they took 9,070, nearly in order: all but a few of those sent until
 With those cores to themselves, no bid that was sent over 3 s early was missed, in two runs.
 A client could state a bid's age, but nobody can check it, so any sender could go first. Holding refused entries at the validator would order them, but each client sends copies to eight, and all eight would check them.
 
+**An attempt** did that: a lane that was stalled or cut off held its entries for up to 4 s, in their order, and did not refuse them. `LastMomentsTest.aBidThatWasTurnedAwayGoesAheadOfAnotherClientsLaterOne` then passed.
+It was tried on a simulated rush with nearly full networks, which lost its quorum from 2.5 s until 1 s before the close. Without it, 221 of 1,908 bids were missed. With it, 883 had no receipt at the close and 523 half a second
+later. That run was stopped there by its time limit, so its final count is not known. The attempt was dropped. It orders bids only at one validator, and [deep lanes](bug-slow-lanes-fill-with-copies.md) had meanwhile been shown to make an overload last.
+
 **Cost.** A slow lane keeps more clients waiting on it. A request in an outage may carry 64 entries, and is answered whole.
 
 **Tests.** `TimelyReceiptsTest.aLaneWhoseReceiptsAllTakeASecondKeepsTakingBids`, `OutageTest.aNewBidTakesTheWaitingOnesAlongAndGoesBehindThem`
