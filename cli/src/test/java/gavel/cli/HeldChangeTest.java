@@ -208,6 +208,18 @@ class HeldChangeTest extends Market {
     }
 
     @Test
+    @ExpectedToFail(value = "any date outranks any count", withExceptions = AssertionError.class)
+    void aCountedChangeOutlastsAnEarlierDatedOneThatArrivesLate() throws IOException {
+        Path standby = standby("mixed");
+        Change counted = Change.first(withBids(Bids::stored).getFirst().slot());
+        Entries held = heldReplacements();
+        deliver(storeUnsent(
+                Wish.of("north", new Money(5_000), Optional.of(new Money(50_000)), ""), 0, Optional.of(counted)));
+        deliver(held);
+        assertThat(latest(standby)).containsExactly("50.00");
+    }
+
+    @Test
     void aCommandThatWasHeldUpDoesNotSealItselfAgainOverALaterChange() throws IOException {
         Path standby = standby("frozen");
         ok("bid withdraw north --account %s", standby);
