@@ -110,6 +110,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a vote over a gap",
                             "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + ONE_CERTIFICATE_PER_PLACE + ")",
+                            54,
                             16,
                             32)
                     .on("fork")
@@ -176,6 +177,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a batch firm once the next is certified",
                             NOTHING_THROWS + ": .* leaves out a firm batch",
+                            154,
                             168,
                             54,
                             64,
@@ -244,7 +246,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("core.lane.Inheritance", "if (left < 0) {", "if (false) {"),
             bug("all certificates in one message", MESSAGES_STAY_SMALL, 32, 35, 23, 2)
                     .in("core.lane.CertificateServer", "Gatherers.windowFixed(most())", "Gatherers.windowFixed(9999)"),
-            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 117, 32, 46)
+            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 301, 117, 32, 46)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
             bug("one lost disk too many", LOST_OR_FORKED, 634, 1144, 523)
@@ -280,6 +282,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
+                            35,
                             124,
                             429,
                             253)
@@ -299,7 +302,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Vouchers",
                             "sorted.length - self.cluster().overlap()",
                             "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
-            bug("a word past a bad signature", FORGERY_COUNTS, 163, 95, 31)
+            bug("a word past a bad signature", FORGERY_COUNTS, 142, 163, 95, 31)
                     .on("WORTH_VOUCHING")
                     .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
             bug("one witness too few", MISLED, 53, 119)
