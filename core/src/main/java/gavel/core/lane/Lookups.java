@@ -104,7 +104,9 @@ final class Lookups {
 
     private void ask(Digest slot, Request.Seat seat, Duration wait, Consumer<Request.Seat> ifAbsent) {
         Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
-        if (!wait.isPositive() || book.locate(slot).isPresent() || firm.complete()) {
+        // The book has this process's own batch from its receipt on, and the certificate may come later.
+        boolean found = book.locate(slot).flatMap(this::certified).isPresent();
+        if (!wait.isPositive() || found || firm.complete()) {
             answer(question, wait.isPositive());
             return;
         }
@@ -135,12 +137,16 @@ final class Lookups {
     }
 
     private Optional<LeafIndex.Location> locate(Digest slot) {
-        long longAgoNs = self.host().monotonicNs() - FOR_THE_CUT.toNanos();
         // Until the cut, a stalled lane's last batches have receipts though they are not firm.
         return book.locate(slot)
                 .or(() -> book.locateAhead(slot).filter(_ -> !replica.isCut()))
-                .flatMap(at -> replica.lane(at.lane())
-                        .certified(at.batch())
-                        .map(batch -> new LeafIndex.Location(batch, at.index(), longAgoNs)));
+                .flatMap(this::certified);
+    }
+
+    private Optional<LeafIndex.Location> certified(Book.Location at) {
+        long longAgoNs = self.host().monotonicNs() - FOR_THE_CUT.toNanos();
+        return replica.lane(at.lane())
+                .certified(at.batch())
+                .map(batch -> new LeafIndex.Location(batch, at.index(), longAgoNs));
     }
 }

@@ -244,6 +244,22 @@ class LastReceiptsTest {
         assertThat(lookUp(STRANGER, 1).words()).isEmpty();
     }
 
+    /** Peers ack on their own count of the votes, which this process may have missed. */
+    @Test
+    void aSlotWithAReceiptIsNotCalledLateWhileItsCertificateIsMissing() {
+        Reply reply = bidAtTheLastMoment();
+        Batch last = bench.ownBatches().getFirst();
+        for (int validator = 2; validator <= 4; validator++) {
+            bench.ack(last, STAMP_MS, validator);
+        }
+        reply.assertReceipt(bid, STAMP_MS);
+        bench.runUntil(CLOSE_MS + 100);
+
+        Reply again = bench.submit(Batches.forged(bid));
+        bench.run(500);
+        assertThat(again.words()).isEmpty();
+    }
+
     private Reply bidAtTheLastMoment() {
         bench.runUntil(CLOSE_MS - TICK_MS - 10);
         return bench.submit(bid);
