@@ -20,20 +20,15 @@ Seven tests list an auction that closes in 12 to 45 s, and must bid or look at a
 them met the close: a bid was refused, and a page never said "Sealed". Two more read the auction that the first of those leaves.
 
 `beforeClose` runs such steps. A failure before the close fails the test. If the close comes first, the steps start over with a close
-four times as far off, up to 800 s, and the log says so. What is checked after the close is never repeated. A page that hangs
-only now and then looks like a slow machine there, so each such step is also taken by a test whose close is an hour off, with no second try.
+four times as far off, up to 800 s, and the log says so. What is checked after the close is never repeated. The cost: a page that hangs
+only now and then looks like a slow machine, and shows only in that line of the log.
 
 ## A release's count of entries
 
 `ReleasesTest` expected "10 entries", but the cut also counts spare copies, and the maker's client sends one when an answer is slow.
 The test now expects the ten rows by status, and as many entries as the export's files hold.
 
-## Years in minutes
+## Left as it is
 
-`YearsTest` gave each day 3 s, counted from before its listing, and ignored what became of its bids. On a cold cluster with one core, all 100
-bids of the first day were refused as closed, and the run stopped with "expected 100 and found 0". The postponed auction had 8 s.
-
-Now every bid needs a receipt, and an answer without one that comes before the close stops the run. If the close comes first, the auction
-settles, each bid with a receipt must have a row and each refused one none, and it is held again with four times as long. The third miss
-stops the run. The audits still require all 100 rows. The cost: receipts that stall for seconds, only now and then, look like a slow machine.
-The simulator bounds those.
+`YearsTest` gives each day 3 s of bidding. On a cold cluster with one core, all 100 bids of the first day were refused as closed, and the
+run stopped with "expected 100 and found 0". It is a fault test, so its timing stays. The tests that take all cores no longer run beside it.

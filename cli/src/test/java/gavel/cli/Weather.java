@@ -36,7 +36,6 @@ final class Weather implements SocketWatcher {
     private final Queue<Channel> abandoned = new ConcurrentLinkedQueue<>();
 
     private final AtomicInteger busyAnswers = new AtomicInteger();
-    private volatile long busyUntilNs;
 
     private Thread waiting;
     /** A fault hits every trader, so it waits until the others are between commands. */
@@ -58,9 +57,7 @@ final class Weather implements SocketWatcher {
             request.reply(Wire.encode(Answers.all(1, new Answers.Pending())));
             return false;
         }
-        if (request.address().contains(COMPARISONS)
-                && busyAnswers.getAndDecrement() > 0
-                && System.nanoTime() - busyUntilNs < 0) {
+        if (request.address().contains(COMPARISONS) && busyAnswers.getAndDecrement() > 0) {
             request.fail(503, "busy", new byte[0]);
             return false;
         }
@@ -137,13 +134,9 @@ final class Weather implements SocketWatcher {
                 work);
     }
 
-    /**
-     * They are too busy to list entries, for as many questions as a client asks in a second and a half. On a
-     * slow machine they recover sooner, well before the client gives up.
-     */
+    /** They are too busy to list entries, for as many questions as a client asks in a second and a half. */
     <T> T withSlowComparisons(Supplier<T> work) {
         busyAnswers.set(60);
-        busyUntilNs = System.nanoTime() + Duration.ofSeconds(3).toNanos();
         try {
             return work.get();
         } finally {

@@ -20,8 +20,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * A day on which an account's key is changed, and the auction is cancelled and listed again. Every bid puts down all the
@@ -42,58 +40,35 @@ final class Postponement {
     private final Client client;
     private final SigningKey exchangeKey;
     private final Exchange exchange;
-    private final String account;
 
-    private Postponement(Client client, SigningKey exchangeKey, String account) {
+    Postponement(Client client, SigningKey exchangeKey) {
         this.client = client;
         this.exchangeKey = exchangeKey;
         this.exchange = client.exchange(exchangeKey);
-        this.account = account;
     }
 
     /** Returns the second auction, once it has settled. */
-    static Digest hold(Client client, SigningKey exchangeKey, Consumer<String> note) {
-        // A bid that missed its receipt may have won, so each attempt has an account of its own.
-        return BiddingWindow.widenUntilMet(
-                NAME,
-                BIDDING,
-                note,
-                window -> new Postponement(client, exchangeKey, NAME + "-" + window.attempt()).hold(window));
-    }
+    Digest hold() {
+        order(new Instruction.Enrol(List.of(new Instruction.Enrolment(NAME, oldKey.verifyingKey(), Optional.empty()))));
+        order(new Instruction.Credit(NAME, List.of(new Instruction.Transfer(NAME, FUNDS))));
+        changeKeyAndCancel(list(Duration.ofHours(1)));
 
-    private Optional<Digest> hold(BiddingWindow window) {
-        order(new Instruction.Enrol(
-                List.of(new Instruction.Enrolment(account, oldKey.verifyingKey(), Optional.empty()))));
-        order(new Instruction.Credit(account, List.of(new Instruction.Transfer(account, FUNDS))));
-        changeKeyAndCancel(list(Times.nowNs() + Duration.ofHours(1).toNanos()));
-
-        BiddingWindow last = window.fromNow();
-        Listing again = list(last.closeNs());
+        Listing again = list(BIDDING);
+        requireSame(new Fate.Unknown(Reason.UNKNOWN_ACCOUNT), bid(again, oldKey), "the old key in a later auction");
+        requireSame(true, bid(again, newKey).rank().isPresent(), "a receipt for the new key in a later auction");
         Digest auction = again.id(client.cluster());
-        boolean met = meets(last, bid(again, oldKey), new Fate.Unknown(Reason.UNKNOWN_ACCOUNT)::equals, "the old key")
-                && meets(last, bid(again, newKey), fate -> fate.rank().isPresent(), "the new key");
         client.reader().end(auction).join();
-        if (!met) {
-            return Optional.empty();
-        }
         requireSame(
                 Optional.of(PRICE),
                 client.reader().lot(auction, 0).join().result().winner().map(Offer::amount),
                 "the price after the postponement");
         requireSame(FUNDS.minus(PRICE), freeAfter(auction), "the funds after the postponement");
-        return Optional.of(auction);
-    }
-
-    private static boolean meets(BiddingWindow window, Fate fate, Predicate<Fate> expected, String who) {
-        if (!expected.test(fate) && !window.missedBy(fate)) {
-            throw new IllegalStateException("%s in a later auction: %s".formatted(who, fate));
-        }
-        return expected.test(fate);
+        return auction;
     }
 
     private void changeKeyAndCancel(Listing listing) {
         Digest auction = listing.id(client.cluster());
-        order(new Instruction.ChangeKey(account, newKey.verifyingKey()));
+        order(new Instruction.ChangeKey(NAME, newKey.verifyingKey()));
         requireSame(new Fate.Unknown(Reason.UNKNOWN_ACCOUNT), bid(listing, newKey), "the new key in a listed auction");
         requireSame(true, bid(listing, oldKey).rank().isPresent(), "a receipt for the old key in a listed auction");
         order(new Instruction.Cancel(auction, REASON));
@@ -101,14 +76,14 @@ final class Postponement {
         requireSame(FUNDS, freeAfter(auction), "the funds after the cancellation");
     }
 
-    private Listing list(long closeNs) {
-        Listing listing = new Listing(NAME, closeNs, List.of(Listing.Lot.named("lot")));
+    private Listing list(Duration bidding) {
+        Listing listing = new Listing(NAME, Times.nowNs() + bidding.toNanos(), List.of(Listing.Lot.named("lot")));
         Trading.accept(exchange.list(listing, List.of(Money.ZERO)));
         return listing;
     }
 
     private Fate bid(Listing listing, SigningKey key) {
-        int shard = client.cluster().shardOf(account);
+        int shard = client.cluster().shardOf(NAME);
         Bidding bidding = client.bidding(listing.id(client.cluster()), listing.closeNs(), shard);
         Sealer.Draft draft = new Sealer.Draft(new Sealer.Bidder(key, shard), 0, PRICE, FUNDS, Optional.empty());
         return bidding.send(bidding.sealer().bids(List.of(draft), random))
@@ -118,7 +93,7 @@ final class Postponement {
 
     private Money freeAfter(Digest auction) {
         return client.reader().balances(exchangeKey, Optional.of(auction)).join().stream()
-                .filter(balance -> balance.account().equals(account))
+                .filter(balance -> balance.account().equals(NAME))
                 .map(Balance::free)
                 .findFirst()
                 .orElseThrow();

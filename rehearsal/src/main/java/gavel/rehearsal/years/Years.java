@@ -76,7 +76,7 @@ public final class Years {
         this.cluster = cluster;
         this.client = client;
         this.exchange = cluster.folder().exchange();
-        this.trading = new Trading(exchange, plan.bidsPerDay(), note);
+        this.trading = new Trading(exchange, plan.bidsPerDay());
         this.note = note;
     }
 
@@ -177,14 +177,14 @@ public final class Years {
             Client heir = network.client();
             List<Balance> before = balances(client, Optional.of(auctions.getLast()));
             Trading.accept(new Handover(client, exchange, heir, exchange).run());
-            Digest empty = new Trading(exchange, 0, note).holdAuction(heir, "no-bids");
+            Digest empty = new Trading(exchange, 0).holdAuction(heir, "no-bids");
             requireSame(before, balances(heir, Optional.of(empty)), "the balances after the handover");
             Digest auction = trading.holdAuction(heir, "day-1");
             next.awaitAll();
             requireSame(firstDay, Reading.ofAllLots(heir, auction), "the same bids in other shards");
             audit(heir, auction);
             tradeOnBareQuorums(next, heir);
-            audit(heir, Postponement.hold(heir, exchange, note), Postponement.ROWS);
+            audit(heir, new Postponement(heir, exchange).hold(), Postponement.ROWS);
             note.accept("A key was changed, and an auction cancelled and listed again. It passed its audit.");
         }
         audit(auctions.getLast());
