@@ -71,6 +71,8 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Overload](overload.md) | a noisy account waits behind itself, and a full validator refuses before it checks |
 | [Hedging](hedging.md) | a ping tells a silent validator from a slow one |
 
+[The test suite's time](test-suite-time.md) says how the tests are spread over the cores.
+
 Six entries are checks, each by a model that wrote none of the code: [the promises](promise-check.md),
 [the secrecy argument](secrecy-review.md), [the protocol of ticks](tick-review.md), [the false answers of 1.2.0](false-answers-review.md),
 [the code](code-review.md) and [the four users' jobs](users-trial.md).

@@ -12,6 +12,8 @@ A client that sends 500 a second to a busy cluster sent 46,000 entries a second 
 **Fix.** A backlog of more than one convoy fills a convoy, and is woken, at most every 100 ms. A bid that goes along while the backlog is woken counts as woken, which happens once in a wait.
 The same client now sends 2,000 to 2,600 entries a second. A backlog of 64 or fewer behaves as before.
 
+This alone did not mend the whole day, which still took a minute to recover. With [the lanes' fix](bug-slow-lanes-fill-with-copies.md) too it took 12 s.
+
 **Failed attempts.** A first run on a machine that other work had filled was starved from its start with both releases, and its profile showed nothing.
 Pacing the convoys during a wake as well sent 200 waiting bids as single requests, which an earlier test forbids.
 

@@ -21,7 +21,7 @@ them met the close: a bid was refused, and a page never said "Sealed". Two more 
 
 `beforeClose` runs such steps. A failure before the close fails the test. If the close comes first, the steps start over with a close
 four times as far off, up to 800 s, and the log says so. What is checked after the close is never repeated. The cost: a page that hangs
-only now and then looks like a slow machine, and shows only in that line of the log.
+only now and then looks like a slow machine there, so each such step is also taken by a test whose close is an hour off, with no second try.
 
 ## A release's count of entries
 
@@ -32,3 +32,4 @@ The test now expects the ten rows by status, and as many entries as the export's
 
 `YearsTest` gives each day 3 s of bidding. On a cold cluster with one core, all 100 bids of the first day were refused as closed, and the
 run stopped with "expected 100 and found 0". It is a fault test, so its timing stays. The tests that take all cores no longer run beside it.
+Holding a missed day again with a later close was built (6bcd3aa7) and taken out, since a slow failover would then have passed.

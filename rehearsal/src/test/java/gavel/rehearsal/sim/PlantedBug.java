@@ -177,6 +177,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a batch firm once the next is certified",
                             NOTHING_THROWS + ": .* leaves out a firm batch",
+                            415,
                             154,
                             168,
                             54,
@@ -282,6 +283,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
+                            75,
                             35,
                             124,
                             429,
