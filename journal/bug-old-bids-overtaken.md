@@ -11,7 +11,7 @@
 2. A bid that was turned away waited up to 3 s by itself, while the same client's next bid went at once.
 3. The checker failed a day for missed bids only if all were missed.
 
-**Fix.** A lane is stalled only if it has had no receipt at all for 600 ms, or for twice its usual wait. A client's waiting bids go along with whatever
+**Fix.** A lane that is always slow may wait longer for a receipt before it counts as stalled. At first that had almost no bound, [which was a bug](bug-slow-lanes-stay-open-in-an-overload.md). A client's waiting bids go along with whatever
 it sends next, the oldest first (`Backlog`, `Convoy`). The checker fails a day on which a bid was passed over (`PassedOver`).
 
 | the simulated rush, with 200 ms between validators | before | after |

@@ -101,6 +101,7 @@ final class Receipts {
     private static final long PAUSE_NS = Duration.ofMillis(100).toNanos();
 
     private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
+    private static final long STALLED_IF_SLOW_NS = Duration.ofSeconds(1).toNanos();
     private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
 
     /** How long the last batches' clients wait for the cut, and for the acks that follow it. */
@@ -222,14 +223,14 @@ final class Receipts {
     }
 
     /**
-     * Whether this process's own lane has had no receipt for too long, with a batch out. A lane that is slow but moves
-     * is not stalled: that is most often the whole cluster's pace, and its clients would fare no better elsewhere. But
-     * it keeps only about a batch out. With more, its waits would grow until every entry had been copied into other lanes.
+     * Whether this process's own lane has waited too long for its oldest receipt. One that is always slow may wait
+     * longer, since that is most often the network's pace, and its clients would fare no better elsewhere. But not much
+     * longer, nor with over a batch out: on full machines all that it takes makes the wait longer, until every entry has
+     * been copied into other lanes.
      */
     boolean isStalled() {
         long ageNs = ownAgeNs();
-        long waitNs = Math.min(ageNs, self.host().monotonicNs() - ownReceiptNs);
-        return waitNs >= Math.max(STALLED_NS, 2 * Math.min(ownWaitNs.value(), HOPELESS_NS / 2))
+        return ageNs >= Math.clamp(2 * ownWaitNs.value(), STALLED_NS, STALLED_IF_SLOW_NS)
                 || (ageNs >= STALLED_NS && ownEntriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
     }
 

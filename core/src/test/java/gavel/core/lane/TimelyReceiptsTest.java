@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,22 @@ class TimelyReceiptsTest {
 
     @Test
     void aLaneWhoseReceiptsAllTakeASecondKeepsTakingBids() {
+        List<Reply> replies = bidEvery200Ms(_ -> 800);
+
+        assertThat(replies.subList(5, 20)).allMatch(reply -> reply.words().equals(List.of("receipt")));
+    }
+
+    /** Its peers get through two batches in the time that it makes three, so each that it adds makes the wait longer. */
+    @Test
+    void aLaneWhoseReceiptsComeEverLaterTurnsBidsAway() {
+        List<Reply> replies = bidEvery200Ms(batch -> 400 + 100 * batch);
+
+        assertThat(replies.subList(0, 5)).allMatch(reply -> reply.words().equals(List.of("receipt")));
+        assertThat(replies.subList(5, 20)).anyMatch(reply -> reply.words().equals(List.of("busy")));
+    }
+
+    /** @param delayMs by the batch's index, how long the peers take beyond those 200 ms */
+    private List<Reply> bidEvery200Ms(IntUnaryOperator delayMs) {
         List<Reply> replies = new ArrayList<>();
         Deque<Batch> out = new ArrayDeque<>();
         Deque<Long> dueMs = new ArrayDeque<>();
@@ -61,7 +78,7 @@ class TimelyReceiptsTest {
             bench.run(200);
             for (; known < bench.ownBatches().size(); known++) {
                 out.add(bench.ownBatches().get(known));
-                dueMs.add(bench.nowMs() + 800);
+                dueMs.add(bench.nowMs() + delayMs.applyAsInt(known));
             }
             while (!dueMs.isEmpty() && dueMs.element() <= bench.nowMs()) {
                 Batch own = out.remove();
@@ -70,7 +87,7 @@ class TimelyReceiptsTest {
                 bench.ack(own, stampMs, 2, 3, 4);
             }
         }
-        assertThat(replies.subList(5, 20)).allMatch(reply -> reply.words().equals(List.of("receipt")));
+        return replies;
     }
 
     @Test
