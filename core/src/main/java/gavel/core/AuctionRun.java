@@ -43,26 +43,27 @@ final class AuctionRun {
 
     private final Shared shared;
     private final Self self;
+    private final DeferredStep advancing;
     private final Lanes lanes;
     private final Closing closing;
     private Auction auction;
     private Opening opening;
     private Tallying tallying;
     private long unsettledAtNs;
-    private boolean advanceDue;
     private boolean stopped;
 
     AuctionRun(Shared shared, Auction listed) {
         this.shared = shared;
         this.self = shared.self();
         this.auction = listed;
+        this.advancing = new DeferredStep(self.host(), this::advance);
         this.lanes = new Lanes(
                 self,
                 () -> auction,
                 this::open,
                 account -> shared.committedCents().applyAsLong(auction, account),
                 shared.heap().of(listed.id()),
-                this::advanceSoon,
+                advancing::request,
                 this::onCertified);
         this.closing = new Closing(self, listed.id(), listed.listing().closeNs(), lanes, proof -> {
             reach(Step.REPORTS);
@@ -141,6 +142,7 @@ final class AuctionRun {
 
     void stop() {
         stopped = true;
+        advancing.stop();
         closing.finish(auction.stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED);
         lanes.stop();
         opening.stop();
@@ -200,24 +202,12 @@ final class AuctionRun {
         return !stopped;
     }
 
-    private void advanceSoon() {
-        if (!advanceDue) {
-            advanceDue = true;
-            self.host().after(Duration.ZERO, () -> {
-                advanceDue = false;
-                if (!stopped) {
-                    advance();
-                }
-            });
-        }
-    }
-
     private Opening newOpening() {
-        return new Opening(self, shared.share(), auction, lanes.firm(), shared.submit(), this::advanceSoon);
+        return new Opening(self, shared.share(), auction, lanes.firm(), shared.submit(), advancing::request);
     }
 
     private Tallying newTallying() {
         return new Tallying(
-                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), this::advanceSoon);
+                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), advancing::request);
     }
 }

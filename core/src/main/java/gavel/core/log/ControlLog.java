@@ -1,5 +1,6 @@
 package gavel.core.log;
 
+import gavel.core.DeferredStep;
 import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.message.LogMessage;
@@ -16,7 +17,6 @@ import gavel.protocol.log.LogState;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.log.ViewProof;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,6 +25,7 @@ import java.util.function.IntSupplier;
 /** One process's part in the control log. The first shard agrees on blocks, and every process applies them. */
 public final class ControlLog {
     private final Self self;
+    private final DeferredStep advancing;
     private final Runnable onChange;
     private final LogArchive archive;
     private final Checkpoints checkpoints;
@@ -41,7 +42,6 @@ public final class ControlLog {
     private final Optional<Agreement> agreement;
     private long adoptedHeight;
     private long adoptedView;
-    private boolean advanceDue;
 
     /**
      * Loads the ledger from the store, and from then on follows the log and serves its peers.
@@ -51,6 +51,7 @@ public final class ControlLog {
      */
     public ControlLog(Self self, IntSupplier entriesTaken, Runnable onChange) {
         this.self = self;
+        this.advancing = new DeferredStep(self.host(), this::advance);
         this.onChange = onChange;
         this.archive = new LogArchive(self.store());
         this.checkpoints = new Checkpoints(self, archive);
@@ -263,14 +264,14 @@ public final class ControlLog {
         reads.release();
     }
 
+    private void advance() {
+        agreement.ifPresent(Agreement::advance);
+    }
+
     /** Callers are often inside {@code onChange}, which must not run again beneath itself. */
     private void advanceSoon() {
-        if (!advanceDue && agreement.isPresent()) {
-            advanceDue = true;
-            self.host().after(Duration.ZERO, () -> {
-                advanceDue = false;
-                agreement.get().advance();
-            });
+        if (agreement.isPresent()) {
+            advancing.request();
         }
     }
 }

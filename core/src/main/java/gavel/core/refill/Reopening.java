@@ -1,5 +1,6 @@
 package gavel.core.refill;
 
+import gavel.core.DeferredStep;
 import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.lane.Lanes;
@@ -11,7 +12,6 @@ import gavel.core.opening.Opening;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.close.Cut;
 import gavel.protocol.ledger.Auction;
-import java.time.Duration;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class Reopening {
                     auction,
                     lanes.firm(),
                     _ -> {},
-                    Reopening.this::advanceSoon,
+                    advancing::request,
                     ownerAfter(lastOwner).isEmpty());
             opening.prepareAtMost(0);
             lanes.cut(new Cut(cut.points().stream()
@@ -103,6 +103,7 @@ final class Reopening {
     private final Cut cut;
     private final RefillRoom room;
     private final Runnable onOpened;
+    private final DeferredStep advancing;
 
     /** None while the last is leaving memory. */
     private @Nullable Part part;
@@ -111,8 +112,6 @@ final class Reopening {
     private OptionalInt nextOwner = OptionalInt.empty();
 
     private long fetchedNs;
-    private boolean advanceDue;
-    private boolean stopped;
 
     /**
      * @param auction as the log had it at the settlement
@@ -125,6 +124,7 @@ final class Reopening {
         this.cut = auction.cut(self.shard()).orElseThrow();
         this.room = room;
         this.onOpened = onOpened;
+        this.advancing = new DeferredStep(self.host(), this::advance);
         onProgress();
     }
 
@@ -156,7 +156,7 @@ final class Reopening {
     }
 
     void stop() {
-        stopped = true;
+        advancing.stop();
         dropPart();
     }
 
@@ -172,22 +172,10 @@ final class Reopening {
         }
     }
 
-    private void advanceSoon() {
-        if (!advanceDue) {
-            advanceDue = true;
-            self.host().after(Duration.ZERO, () -> {
-                advanceDue = false;
-                if (!stopped) {
-                    advance();
-                }
-            });
-        }
-    }
-
     private void goOnWith(int owner) {
         dropPart();
         nextOwner = OptionalInt.of(owner);
-        advanceSoon();
+        advancing.request();
     }
 
     private void dropPart() {
@@ -213,6 +201,6 @@ final class Reopening {
 
     private void onProgress() {
         fetchedNs = self.host().monotonicNs();
-        advanceSoon();
+        advancing.request();
     }
 }
