@@ -27,3 +27,7 @@ Refusing it would refuse the most ordinary file there is, so it is read as two c
 
 **Millions were missed,** as a further tester showed: `1,250,000.00` in a row that leaves off two cells was read as 1.00, since only two cells were joined.
 Further groups of three digits now count as the second sign, if the last has cents or begins with a zero. A sound `1,250,300.00` in three cells is refused too.
+
+**So were other spellings,** which a model found by trying them: `€1,250,500`, `€ 12,50`, `1,250.-`, `1 250,50` and `1,250,500 eur` were read as their first cell.
+A euro sign before only the first cell, a dash for the cents and a space between thousands are now signs too, and the word may be in any case. A sound `€12,50` in two cells is refused until it is `€12.00,50`.
+A bare `1,250,500` in a full row still cannot be told from three numbers.

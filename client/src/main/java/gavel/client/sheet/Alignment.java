@@ -16,16 +16,26 @@ import java.util.stream.Stream;
  * scripts that quote nothing, so a cell may be left out or split in two. A line with two readings is refused.
  */
 final class Alignment {
+    private static final String EURO = "(?i:€|euros?|eur)";
+
+    /** After a point, as digits or as a dash. */
+    private static final String CENTS = "\\.([0-9]+|[-–—]{1,2})";
+
     private static final Pattern SPLIT_AMOUNT = Pattern.compile(
-            "(?i)(€|EUR)? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(\\.[0-9]+)?) ?(€|EUR)?");
+            "%1$s? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(%2$s)?) ?%1$s?".formatted(EURO, CENTS));
 
     /** Two whole numbers are also what the most ordinary row holds. These are odd as two, and usual as one. */
-    private static final Pattern LIKELY_ONE_AMOUNT =
-            Pattern.compile("[^,]*,([0-9]{3}\\.[0-9]+|000?)[^0-9.]*|(?i)[^,€R]*,.*(€|EUR)");
+    private static final Pattern LIKELY_ONE_AMOUNT = Pattern.compile(String.join(
+            "|",
+            "[^,]*,([0-9]{3}" + CENTS + "|000?)[^0-9.]*",
+            "[0-9]+( [0-9]{3})+,[0-9]{2}",
+            "[^,\\p{L}€]*,.*" + EURO,
+            EURO + "[^\\p{L}€]*"));
 
     /** The same for millions, from their first cell to the end of the line. */
     private static final Pattern LIKELY_MILLIONS = Pattern.compile(
-            "[^,]*(,[0-9]{3}){1,3},([0-9]{3}\\.[0-9]+|0[0-9]{2}|[0-9]{3} ?(€|EUR))[^0-9.,]*(,.*)?", Pattern.DOTALL);
+            "[^,]*(,[0-9]{3}){1,3},([0-9]{3}%2$s|0[0-9]{2}|[0-9]{3} ?%1$s)[^0-9.,]*(,.*)?".formatted(EURO, CENTS),
+            Pattern.DOTALL);
 
     private static final Pattern POINT_OR_SIGN = Pattern.compile("[0-9][.,][0-9]|^-");
     private static final Pattern HAS_CENTS = Pattern.compile("\\.[0-9]");
@@ -187,11 +197,13 @@ final class Alignment {
     }
 
     private static String restOf(Grid.Line line, int first) {
-        return line.cells().stream().skip(first).map(Grid.Cell::text).collect(Collectors.joining(","));
+        return Texts.visible(
+                line.cells().stream().skip(first).map(Grid.Cell::text).collect(Collectors.joining(",")));
     }
 
     private static String joined(Grid.Line line, int first) {
-        return line.cell(first).text() + "," + line.cell(first + 1).text();
+        return Texts.visible(
+                line.cell(first).text() + "," + line.cell(first + 1).text());
     }
 
     /**

@@ -42,6 +42,15 @@ class TypedTextTest {
             lot,amount,desk,note/a,1,250,000.00           | "1,250" may be one amount or two
             lot,amount,x,y,z/a,1,250,500,100.00           | "1,250" may be one amount or two
             lot,amount,desk,note/a,1,250,500 €            | "1,250" may be one amount or two
+            lot,amount,desk,note/a,1,250,500 eur          | "1,250" may be one amount or two
+            lot,amount,desk,note/a,1,250,500\u200E €      | "1,250" may be one amount or two
+            lot,amount,desk,note/a,1,250,500.-            | "1,250" may be one amount or two
+            lot,amount,deposit,note/a,€1,250,500          | "€1,250" may be one amount or two
+            lot,amount,note/a,EUR 1,250                   | "EUR 1,250" may be one amount or two
+            lot,amount,deposit/a,€ 12,50                  | "€ 12,50" may be one amount or two
+            lot,amount,deposit/a,1,250.-                  | "1,250.-" may be one amount or two
+            lot,amount,note/a,1,250 euros                 | "1,250 euros" may be one amount or two
+            lot,amount,deposit/a,1 250,50                 | "1 250,50" may be one amount or two
             lot,amount,desk,note/a,2,500,000              | "2,500" may be one amount or two
             lot,amount,deposit/a,1,050                    | "1,050" may be one amount or two
             lot,amount,deposit/b,980/a,1,200              | row 3: "1,200" may be one amount or two
@@ -65,6 +74,9 @@ class TypedTextTest {
             lot,amount,reference/a,98,001              | a 98.00 -
             lot,hour,amount,deposit/a,7,150.00,500.00  | a 150.00 500.00
             lot,mw,amount,deposit/a,2.5,1,2/b,50,120.00,300 | a 1.00 2.00 b 120.00 300.00
+            lot,amount,deposit/a,€12,€500              | a 12.00 500.00
+            lot,amount,mw/a,€12.00,250                 | a 12.00 -
+            lot,amount,note/a,€12,rent                 | a 12.00 -
             lot,amount,deposit/a,12 €,50 €             | a 12.00 50.00
             lot,amount,note/a,98,"AG/Dock 1, 24E, Kiel"  | a 98.00 -
             lot,amount,mw,note/a,12,250,300            | a 12.00 -
