@@ -128,11 +128,16 @@ public final class Validator {
 
     /**
      * Whether this process has yet to fetch all that it may once have held: blocks, the log, batches, openings,
-     * results and rows. It is true after every start, since the disk may be an old one, and while it copies an auction
-     * that settled without it. Until it is false, no further disk should be replaced.
+     * results and rows. It is true after every start, since the disk may be an old one, and while it lacks part of an
+     * auction that settled without it. Until it is false, no further disk should be replaced.
      */
     public boolean refilling() {
-        return !refilled || !refill.isIdle() || cancelled.isBehind();
+        return !refilled
+                || !refill.isIdle()
+                || cancelled.isBehind()
+                || runs.values().stream()
+                        .anyMatch(run -> run.isSettled()
+                                && !results.hasRows(run.auction().id()));
     }
 
     /** Whether it has yet to get back the batches of this cancelled auction. */

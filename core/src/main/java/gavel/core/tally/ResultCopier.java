@@ -84,9 +84,9 @@ public final class ResultCopier {
         });
     }
 
-    /** Sees to it that this process comes to hold a settled auction's result and rows. */
+    /** Sees to it that the store comes to hold a settled auction's result and rows. */
     public void want(Digest auction) {
-        if (!Results.isStored(self.store(), auction) && !results.hasRows(auction)) {
+        if (!Results.isStored(self.store(), auction)) {
             wanted.computeIfAbsent(auction, Copy::new);
             advance();
         }
@@ -108,7 +108,7 @@ public final class ResultCopier {
                 .map(copy -> copy.auction);
     }
 
-    /** Whether all that was wanted is here. */
+    /** Whether all that was wanted is on disk. */
     public boolean isIdle() {
         return wanted.isEmpty();
     }
@@ -155,7 +155,7 @@ public final class ResultCopier {
 
     /** Asks for what the current auction lacks, after ending those that lack nothing. */
     private void advance() {
-        while (!wanted.isEmpty() && !wanted.firstEntry().getValue().storing) {
+        while (!wanted.isEmpty() && !awaitsDisk(wanted.firstEntry().getValue())) {
             Copy copy = wanted.firstEntry().getValue();
             Optional<Part> lacking = lacking(copy);
             if (copy.asking != null && !lacking.equals(Optional.of(copy.asking))) {
@@ -169,6 +169,11 @@ public final class ResultCopier {
             wanted.remove(copy.auction);
             results.announce(copy.auction);
         }
+    }
+
+    /** A tally's own rows may still be on their way there when its auction leaves memory. */
+    private boolean awaitsDisk(Copy copy) {
+        return copy.storing || results.isStoringRows(copy.auction);
     }
 
     private Optional<Part> lacking(Copy copy) {

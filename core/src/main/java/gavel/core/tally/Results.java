@@ -119,6 +119,11 @@ public final class Results {
         return published(auction).flatMap(this::rows).isPresent();
     }
 
+    /** Whether it serves rows from memory that a crash would still lose. */
+    boolean isStoringRows(Digest auction) {
+        return unsyncedRows.containsKey(auction);
+    }
+
     /** Serves a verified result from now on, and runs {@code stored} once it is durable. */
     void publish(CertifiedResult result, Runnable stored) {
         Published published = new Published(result);

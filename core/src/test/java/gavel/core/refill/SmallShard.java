@@ -24,6 +24,7 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -85,8 +86,13 @@ final class SmallShard {
         return new SmallShard(Duration.ofHours(1));
     }
 
+    /** The close is under 2 s away. */
+    static SmallShard closing() {
+        return new SmallShard(Duration.ofSeconds(8));
+    }
+
     static SmallShard settled() {
-        SmallShard shard = new SmallShard(Duration.ofSeconds(8));
+        SmallShard shard = closing();
         shard.agenda.runFor(Duration.ofSeconds(20));
         assertThat(shard.hosts.keySet()).allMatch(shard::isWhole);
         return shard;
@@ -119,6 +125,10 @@ final class SmallShard {
         return validators.get(number);
     }
 
+    NetworkedHost host(int number) {
+        return hosts.get(number);
+    }
+
     void replaceFirstDisk() {
         replaceDisk(1);
     }
@@ -135,6 +145,16 @@ final class SmallShard {
                 validator,
                 disks.get(validator),
                 host -> Stream.of(lostTables).forEach(table -> new Table<>(table, byte[].class).delete(host)));
+    }
+
+    /** This table's keys for the auction, in hex. */
+    List<String> keys(int validator, String table) {
+        List<String> keys = new ArrayList<>();
+        hosts.get(validator)
+                .scan(
+                        new Table<>(table, byte[].class).key(auction),
+                        (key, _) -> keys.add(HexFormat.of().formatHex(key)));
+        return keys;
     }
 
     int entriesOnDisk(int validator) {
