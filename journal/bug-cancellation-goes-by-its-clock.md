@@ -21,3 +21,18 @@ Given an id, it now goes on when too few answer. Given a name, it says to use th
 **Cost.** One more question to each validator, and up to 2 s if one is silent. Clients up to 2.0.0 sign no height in any order, so only dates can place theirs.
 
 **Test.** `ExchangeTest.aCancellationWithoutAQuorumSignsTheHighestBlockThatIsProved` and the case after it, and three in `CancellationsTest`.
+
+## What stays open: an order of 2.0.0 from a fast clock
+
+Such an order outlives a repeat or a drop from a clock that is right, if it arrives after it and is dated after it. That holds too for a cancellation that a validator of 2.0.0 stored, if that validator is away until the drop is logged.
+
+**Why there is no fix.** Take two runs. In one, the order was signed before the drop and was held up. In the other, the same machine signed it after the drop, because the exchange now wants to cancel.
+Its date can be the same in both, so its bytes are, and it reaches the log at the same time. The second must cancel: 2.0.0's commands are promised to keep working, and a cancellation must be possible until the close entry. So the first does too.
+
+| option | why not |
+| --- | --- |
+| refuse a date that is ahead of the validators' clocks | It only makes the order wait until its date. It would also keep a fast machine from cancelling |
+| refuse an order without a height once its topic has one with a height | One mistyped `postpone` of 3.0.0 would take `cancel` away from every machine with 2.0.0 |
+| a validator forgets what it stored under 2.0.0 when it sees a drop | It hands its copy on as soon as it starts, and to the others that is the second run. So is a liar's copy |
+
+None was built. **Test, expected to fail.** `OvertakenOrdersTest.aCancellationWithOnlyTheDateOfAFastClockDoesNotOutliveItsRefusedRepeat`.

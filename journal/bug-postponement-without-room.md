@@ -19,3 +19,9 @@ To ask how much room there is just then was rejected, since bids can take it bet
 **Cost.** A postponement can take that 64th and that sixteenth of the room for withdrawals. If its command is repeated much later, beside a shard that has meanwhile become half full, it can still be answered `no_room`. With small heaps and other auctions open, `postpone` refuses some files that would have fitted.
 
 **Tests.** `SmallHeapTest.soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots`, the three cases after it, and `AddedLotsTest`.
+
+**What stays open.** That last `no_room` breaks the promise that `postpone` lists again, and any `no_room` falls short of 8 auctions of 50,000 lots. Once bids have the room, the heap cannot hold both, and taking the listing killed validators.
+So a fix must keep the room from the bids, from the cancellation until the listing. That time has no bound: in an outage the cancellation must hold by itself, and the listing comes only when the command is given again, which may be never.
+Bids and withdrawals in an auction that is open would then be answered `busy` for the sake of one that may not come. A listing can wait and a bid cannot, so the bids get the room.
+
+**Test, expected to fail.** `SmallHeapTest.aPostponementIsListedHoweverManyBidsComeBetweenItsOrders`.

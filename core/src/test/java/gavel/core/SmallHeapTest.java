@@ -34,6 +34,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
 class SmallHeapTest {
@@ -275,14 +276,15 @@ class SmallHeapTest {
 
     @Test
     void norOneWhoseRoomBidsHaveTakenSinceItWasCancelled() {
-        Digest large = list(LIMIT / 2, Duration.ofHours(1));
-        Digest today = list(1, Duration.ofHours(1));
-        order(new Instruction.Cancel(large, "called off"));
-        bid(today, 2 * LIMIT / 3);
-        shrinkAllHeaps();
+        assertThat(listAgainAfterBidsHaveTakenItsRoom()).isEqualTo(NO_ROOM);
+    }
 
-        auctions.clear();
-        assertThat(offer(1, LIMIT / 2)).isEqualTo(NO_ROOM);
+    @Test
+    @ExpectedToFail(
+            value = "a postponement is two orders, and the first cannot be told from one that is to make room",
+            withExceptions = AssertionError.class)
+    void aPostponementIsListedHoweverManyBidsComeBetweenItsOrders() {
+        assertThat(listAgainAfterBidsHaveTakenItsRoom()).isInstanceOf(Outcome.Listed.class);
     }
 
     @Test
@@ -348,6 +350,17 @@ class SmallHeapTest {
 
         assertThat(agenda.runUntil(Duration.ofSeconds(40), () -> Refill.isWhole(hosts.get(SMALL), auction)))
                 .isTrue();
+    }
+
+    private Outcome listAgainAfterBidsHaveTakenItsRoom() {
+        Digest large = list(LIMIT / 2, Duration.ofHours(1));
+        Digest today = list(1, Duration.ofHours(1));
+        order(new Instruction.Cancel(large, "called off"));
+        bid(today, 2 * LIMIT / 3);
+        shrinkAllHeaps();
+
+        auctions.clear();
+        return offer(1, LIMIT / 2);
     }
 
     /** Until then nobody says that it helps to open, so a small heap fetches, and these few batches would come at once. */

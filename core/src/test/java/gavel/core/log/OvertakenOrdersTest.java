@@ -18,6 +18,7 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.OrderReply;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt waits somewhere while its repeat and further orders are decided, and is logged last. */
 class OvertakenOrdersTest {
@@ -139,6 +141,19 @@ class OvertakenOrdersTest {
         Order attempt = sign(Signer.WITH_THE_HEIGHT, credit("in", "alice", 50));
         give(attempt.instruction());
         assertThat(log(attempt)).isEqualTo(new Outcome.Repeated());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an order of 2.0.0 has only its date, so this is the very order of an exchange that cancels later",
+            withExceptions = AssertionError.class)
+    void aCancellationWithOnlyTheDateOfAFastClockDoesNotOutliveItsRefusedRepeat() {
+        give(market.list("day"));
+        Order onTime = market.order(new Instruction.Cancel(market.id("day"), "storm"));
+        long fastNs = onTime.issuedNs() + Duration.ofMinutes(5).toNanos();
+        Order attempt = Order.sign(market.cluster, KEYS.exchange(), fastNs, onTime.content());
+        give(Instruction.Drop.cancellations(market.id("day")));
+        assertThat(log(attempt)).isEqualTo(OVERTAKEN);
     }
 
     @Test
