@@ -7,7 +7,7 @@ Known from the work on [revisions](revisions.md), and shown on real processes by
 **Cause.** That release seals no revisions, so the second change is void. It takes any receipt for success.
 
 **Fix.** A validator takes a change with no revision only if the bid has no other change. It first waits until its book has every
-entry with a receipt (`UnrevisedChanges`), since it could be behind. The reason given is `too_many_bids`: 1.2.0 cannot decode a new one,
+entry with a receipt (`RivalChanges`), since it could be behind. The reason given is `too_many_bids`: 1.2.0 cannot decode a new one,
 and would then lose the answers to the request's other entries.
 
 Letting the last such change stand in the tally would have given the trader the 900. But whoever holds back an earlier change could then revive it.

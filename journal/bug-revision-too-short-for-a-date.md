@@ -29,13 +29,12 @@ A replacement with no receipt that is given again used to keep its old revision 
 
 **What stays.** Two senders that know nothing of each other can be ordered only by their clocks. `Trader` takes the validators' time, and also seals again above what it finds. A bare sealer has the clock that it is given.
 A liar can give a receipt for a counted change that is outranked, as it can for [1.2.0's](bug-old-client-pays-lowered-price.md), and so can a validator that lags in the last 10 s.
-An independent model tester showed that a dated change which arrives late overrides a later counted one. The cut does not say when a counted change was given, so one of the two late arrivals must win wrongly,
-and the rule protects the upgraded client. Having that client undo its own change afterwards would narrow this, and was not built.
+A dated change that arrived late overrode a later counted one, which has [its own entry](bug-late-dated-change-overrides-counted.md).
 
 **Cost.** A counted change waits up to 0.1 s and a round trip longer for its receipt. 2.0.0 cannot read a dated entry, so its auditor and its copy of a shared folder must be upgraded, as they had to be already.
 Dates end in 2059.
 
 **Test.** `ChangeTest`, `HeldChangeTest.evenIfItFollowsThemAtOnce`, `evenIfTheLaterOneIsAReplacement`, `aCountedRevisionIsNotTakenForATime`, `oneThatMayHaveNoneIsSealedAnewIfNoValidatorSays`,
 `RefusalsTest.norDoesACountedChangeBesideADatedOne`, and "a change outranks one that another sender has just made" in `web/test/vectors.test.ts`.
-`RefusalsTest.evenInTheLastSeconds`, `HeldChangeTest.aCountedChangeOutlastsAnEarlierDatedOneThatArrivesLate` and "a change outranks an earlier one though its machine's clock is slow" are expected to fail.
+`RefusalsTest.evenInTheLastSeconds` and "a change outranks an earlier one though its machine's clock is slow" are expected to fail.
 The tester's TypeScript program was rerun without the sealer's `closeNs`, which is gone. The script in which 2.0.0 changes a bid after 3.0.0 has done so now stops at that step, since the change is refused.

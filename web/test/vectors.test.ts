@@ -113,6 +113,11 @@ test("a change outranks an earlier one though its machine's clock is slow", OWN_
   assert.ok(revision(sealerAt(() => Date.UTC(2027, 0) - 5_000).withdrawal(entry)) > earlier);
 });
 
+test("and one that another sender made in the same millisecond", OWN_CLOCK, () => {
+  const earlier = revision(sealerAt(() => Date.UTC(2027, 0)).withdrawal(entry));
+  assert.ok(revision(sealerAt(() => Date.UTC(2027, 0) + 0.5).withdrawal(entry)) > earlier);
+});
+
 test("the validators' time corrects a wrong clock, and one liar cannot spoil a right one", async (t) => {
   t.mock.timers.enable({ apis: ["Date"], now: 1e12 });
   const aheadMs = async (offsetMs: (index: number) => number) => {

@@ -80,6 +80,7 @@ const Reason = choice(
   "busy",
   "no_quorum",
   "not_ready",
+  "overtaken",
 );
 export type Reason = Value<typeof Reason>;
 

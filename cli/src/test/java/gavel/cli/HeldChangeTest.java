@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.ClusterException;
+import gavel.client.Fate;
 import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
@@ -14,8 +16,10 @@ import gavel.client.trader.Repricing;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -208,15 +212,42 @@ class HeldChangeTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(value = "any date outranks any count", withExceptions = AssertionError.class)
     void aCountedChangeOutlastsAnEarlierDatedOneThatArrivesLate() throws IOException {
         Path standby = standby("mixed");
         Change counted = Change.first(withBids(Bids::stored).getFirst().slot());
         Entries held = heldReplacements();
         deliver(storeUnsent(
                 Wish.of("north", new Money(5_000), Optional.of(new Money(50_000)), ""), 0, Optional.of(counted)));
-        deliver(held);
+        assertThat(send(held)).containsOnly(new Fate.Unknown(Reason.OVERTAKEN));
         assertThat(latest(standby)).containsExactly("50.00");
+    }
+
+    @Test
+    void andTheOvertakenChangeIsGivenUpUntilItIsAskedForAgain() throws IOException {
+        Path standby = standby("overtaken");
+        Change counted = Change.first(withBids(Bids::stored).getFirst().slot());
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        deliver(storeUnsent(
+                Wish.of("north", new Money(5_000), Optional.of(new Money(50_000)), ""), 0, Optional.of(counted)));
+        assertThat(withBids(standby, HeldChangeTest::resend).hasUnfinished()).isFalse();
+        assertThat(latest(standby)).containsExactly("50.00");
+        ok("bid replace north 190 --account %s", standby);
+        assertThat(latest(standby)).containsExactly("190.00");
+    }
+
+    @Test
+    void alsoIfTheCountedChangeWasAWithdrawal() throws IOException {
+        Path standby = standby("ended");
+        Change counted = Change.first(withBids(Bids::stored).getFirst().slot());
+        weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
+        Sealer.Bidder bidder =
+                new Sealer.Bidder(AccountFolder.open(standby).keys().getFirst(), 0);
+        deliver(new Sealer(cluster.folder().cluster(), auction().id()).withdrawal(bidder, 0, counted));
+        assertThat(withBids(standby, HeldChangeTest::resend).hasUnfinished()).isFalse();
+        assertThat(latest(standby)).containsExactly("");
+        assertThat(withBids(standby, HeldChangeTest::refresh))
+                .extracting(OwnBid::describe)
+                .containsOnly("withdrawn");
     }
 
     @Test
@@ -330,10 +361,13 @@ class HeldChangeTest extends Market {
     }
 
     private void deliver(Entries entries) {
+        send(entries).forEach(fate -> assertThat(fate.rank()).isPresent());
+    }
+
+    private List<Fate> send(Entries entries) {
         AuctionInfo auction = auction();
-        withCluster(client -> Futures.await(Futures.all(
-                        client.bidding(auction.id(), auction.closeNs(), 0).send(entries))))
-                .forEach(fate -> assertThat(fate.rank()).isPresent());
+        return withCluster(client -> Futures.await(
+                Futures.all(client.bidding(auction.id(), auction.closeNs(), 0).send(entries))));
     }
 
     /** The amounts with each bid's highest revision by the validators' entries, and a blank for a withdrawal. */

@@ -165,9 +165,17 @@ record Revisions(BidStore store) {
                 .toList();
     }
 
-    /** It outranks what the folder knows of and, by the time in its revision, what another copy may have left on its way. */
+    /**
+     * It outranks what the folder knows of and, by the time in its revision, what another copy may have left on its way.
+     * Validators take an undated change's stamp for its date.
+     */
     Change next(Family family, Moment given) {
-        return family.nextChange().at(given.clusterNs());
+        return family.nextChange()
+                .at(family.members().stream()
+                        .filter(entry -> entry.original().isPresent() && !Change.isDate(entry.revision()))
+                        .flatMap(change -> store.receipt(change).stream())
+                        .mapToLong(receipt -> receipt.rank().stampNs())
+                        .reduce(given.clusterNs(), Math::max));
     }
 
     /** The last of these changes of another copy's that got its receipt after that moment, and may have been given after it. */

@@ -38,7 +38,7 @@ final class Admission {
     private final Ticker ticker;
     private final Suspects suspects;
     private final EntryQueue queue;
-    private final UndatedChanges undated;
+    private final RivalChanges rivals;
 
     Admission(
             Self self,
@@ -62,7 +62,7 @@ final class Admission {
         this.ticker = ticker;
         this.suspects = new Suspects(self.host());
         this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
-        this.undated = new UndatedChanges(barrier, sound -> {
+        this.rivals = new RivalChanges(self, barrier, sound -> {
             queue.putBack(sound);
             advance();
         });
@@ -127,7 +127,8 @@ final class Admission {
             if (places.containsKey(arrival.leaf())) {
                 waiting.add(next.get());
             } else if (!awaitElsewhere(arrival)
-                    && !undated.setAside(next.get(), auction.get().listing().closeNs() - wallNs)
+                    && !rivals.setAside(
+                            next.get(), wallNs, auction.get().listing().closeNs())
                     && admit(next.get(), members.size(), free)) {
                 places.put(arrival.leaf(), members.size());
                 members.add(next.get());

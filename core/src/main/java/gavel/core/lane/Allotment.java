@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Judges whether an account may add a sound entry to this validator's lane: by its limit, its funds and the room. */
@@ -27,6 +28,7 @@ final class Allotment {
     private final Self self;
     private final Supplier<Bidders> bidders;
     private final Book book;
+    private final ToLongFunction<Book.Location> stampNs;
     private final Room room;
     private final ChangeRoom changeRoom;
     private final IntToLongFunction committedCents;
@@ -41,12 +43,14 @@ final class Allotment {
             Self self,
             Supplier<Bidders> bidders,
             Book book,
+            ToLongFunction<Book.Location> stampNs,
             IntToLongFunction committedCents,
             Rooms rooms,
             long closeNs) {
         this.self = self;
         this.bidders = bidders;
         this.book = book;
+        this.stampNs = stampNs;
         this.room = new Room(Limits.entriesPerOwner(self), rooms);
         this.changeRoom = new ChangeRoom(
                 Limits.entriesPerOwner(self),
@@ -179,9 +183,10 @@ final class Allotment {
         if (book.counts(slot)) {
             return Optional.empty();
         }
-        if (UndatedChanges.isInVain(book, account, entry)) {
-            // Its sender is of a release that knows no nearer reason.
-            return Optional.of(Reason.TOO_MANY_BIDS);
+        Optional<Reason> rival =
+                entry.change(0).flatMap(change -> RivalChanges.objection(book, stampNs, account, change));
+        if (rival.isPresent()) {
+            return rival;
         }
         long freed = freedCents(account, entry);
         long free = bidders.get().fundsCents(account) - committedCents.applyAsLong(account);

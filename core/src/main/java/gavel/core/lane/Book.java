@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One process's running view of an auction: where each well-signed slot is, and what each account has put down. It
@@ -110,6 +112,20 @@ final class Book {
                 || !doubts(account, original, least, Long.MAX_VALUE).isEmpty();
     }
 
+    /** Where the changes are that may stand for this bid, if none has a date. It leaves out those with no certificate. */
+    Stream<Location> undatedLastChanges(int account, Digest original) {
+        if (!isChanged(account, original, 0) || isChanged(account, original, Change.MAX_COUNTED + 1)) {
+            return Stream.empty();
+        }
+        IntStream counted =
+                highestRevision(account, original) < 0 ? IntStream.empty() : holder(account, original).stream();
+        return IntStream.concat(
+                        counted,
+                        doubts(account, original, 0, Long.MAX_VALUE).stream().mapToInt(Doubt::slot))
+                .boxed()
+                .flatMap(number -> locate(number, 1).or(() -> locate(number, -1)).stream());
+    }
+
     /** The deposit that this change would take the place of. */
     long freedCents(int account, Change change) {
         return change.revision() > highestRevision(account, change.original())
@@ -131,16 +147,15 @@ final class Book {
 
     /** In a firm batch. */
     Optional<Location> locate(Digest slot) {
-        return locate(slot, 1);
+        return locate(slots.find(slot), 1);
     }
 
     /** In a certified batch that is not firm. */
     Optional<Location> locateAhead(Digest slot) {
-        return locate(slot, -1);
+        return locate(slots.find(slot), -1);
     }
 
-    private Optional<Location> locate(Digest slot, int sign) {
-        int number = slots.find(slot);
+    private Optional<Location> locate(int number, int sign) {
         long location = number == SlotTable.ABSENT ? 0 : sign * slots.get(number, LOCATION);
         if (location <= 0) {
             return Optional.empty();

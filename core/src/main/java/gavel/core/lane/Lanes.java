@@ -97,7 +97,14 @@ public final class Lanes {
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         this.book = new Book(self.host().random().nextLong());
-        this.allotment = new Allotment(self, bidders, book, committedCents, heap.rooms(), listing.closeNs());
+        this.allotment = new Allotment(
+                self,
+                bidders,
+                book,
+                at -> replica.lane(at.lane()).stampNs(at.batch()),
+                committedCents,
+                heap.rooms(),
+                listing.closeNs());
         this.bookkeeper = new Bookkeeper(self, bidders, book, allotment);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);

@@ -51,7 +51,8 @@ class ChangesTest {
     void bidsThatAnotherValidatorTookCanBeWithdrawnOneByOneWithNoRoomLeft() {
         Bench bench = new Bench();
         Book book = new Book(1);
-        Allotment allotment = new Allotment(bench.self, bench.auction::bidders, book, book::heldCents, new Rooms(), 1);
+        Allotment allotment =
+                new Allotment(bench.self, bench.auction::bidders, book, _ -> 0, book::heldCents, new Rooms(), 1);
         List<Entries> bids = Stream.generate(() -> bid(1)).limit(BIDS).toList();
         bids.forEach(bid -> book.count(slot(bid), 0, bid, 0));
         int forChangesOnly = Proposer.keptForChanges(bench.self);
@@ -77,7 +78,8 @@ class ChangesTest {
     void atItsLimitOfEntriesAnAccountCanLowerAPriceAndWithdraw() {
         Bench bench = new Bench();
         Book book = new Book(1);
-        Allotment allotment = new Allotment(bench.self, bench.auction::bidders, book, book::heldCents, new Rooms(), 1);
+        Allotment allotment =
+                new Allotment(bench.self, bench.auction::bidders, book, _ -> 0, book::heldCents, new Rooms(), 1);
         Entries bid = bid(2);
         assertThat(admit(allotment, bid)).isEmpty();
         Entries free = bid(0);

@@ -14,7 +14,8 @@ public enum Reason {
     CANCELLED("the auction was cancelled"),
     BUSY("this validator has more than it can take now"),
     NO_QUORUM("this validator does not reach a quorum"),
-    NOT_READY("this validator is still catching up");
+    NOT_READY("this validator is still catching up"),
+    OVERTAKEN("another client has changed the bid since this change was given");
 
     private final String explanation;
 
@@ -38,8 +39,14 @@ public enum Reason {
     public boolean isFinal() {
         return switch (this) {
             case UNKNOWN_LOT, WRONG_SHARD, BAD_SIGNATURE, BAD_PROOF, CLOSED, CANCELLED -> true;
-            case UNKNOWN_AUCTION, UNKNOWN_ACCOUNT, INSUFFICIENT_FUNDS, TOO_MANY_BIDS, BUSY, NO_QUORUM, NOT_READY ->
-                false;
+            case UNKNOWN_AUCTION,
+                    UNKNOWN_ACCOUNT,
+                    INSUFFICIENT_FUNDS,
+                    TOO_MANY_BIDS,
+                    BUSY,
+                    NO_QUORUM,
+                    NOT_READY,
+                    OVERTAKEN -> false;
         };
     }
 }

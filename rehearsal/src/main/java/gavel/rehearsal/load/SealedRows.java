@@ -116,8 +116,8 @@ final class SealedRows {
     }
 
     private Change change(BidRow bid) {
-        // A row is sealed long before it is sent. Its bid has no other sender, so any date serves.
-        Change first = Change.first(slots[position(bid.target())]).at(0);
+        // A row is sealed long before it is sent. Its bid has no other sender, so any date serves that is not late.
+        Change first = Change.first(slots[position(bid.target())]).at(Long.MAX_VALUE);
         return changes.merge(bid.target(), first, (last, _) -> last.next());
     }
 

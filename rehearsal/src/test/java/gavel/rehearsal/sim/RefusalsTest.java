@@ -182,11 +182,51 @@ class RefusalsTest implements Machine.Operator {
                 .isEqualTo("receipt");
         assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first)))).isEqualTo("receipt");
         Network.Obstacle obstacle = withhold(LaneMessage.class);
-        assertThat(send(1, day, seal(day, anna, 100, Optional.of(first.at(0))))).isEqualTo("receipt");
+        Change dated = first.at(nowNs());
+        assertThat(send(1, day, seal(day, anna, 100, Optional.of(dated)))).isEqualTo("receipt");
         agenda.after(100 * MS, obstacle::remove);
         assertThat(send(LAST, day, day.withdrawal(anna, 0, first.next().next())))
                 .isEqualTo("too_many_bids");
-        assertThat(send(LAST, day, day.withdrawal(anna, 0, first.at(0).next()))).isEqualTo("receipt");
+        assertThat(send(LAST, day, day.withdrawal(anna, 0, dated.next()))).isEqualTo("receipt");
+    }
+
+    @Test
+    void norADatedOneThatWasGivenBeforeACountedOneGotItsReceipt() {
+        Change first = firstChange();
+        Entries late = seal(day, anna, 100, Optional.of(first.at(nowNs())));
+        run(5 * SECOND);
+        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        assertThat(send(1, day, day.withdrawal(anna, 0, first))).isEqualTo("receipt");
+        agenda.after(100 * MS, obstacle::remove);
+        assertThat(send(LAST, day, late)).isEqualTo("overtaken");
+        assertThat(send(1, day, late)).isEqualTo("overtaken");
+
+        Entries anew = seal(day, anna, 100, Optional.of(first.at(nowNs())));
+        run(5 * SECOND);
+        assertThat(send(LAST, day, anew)).isEqualTo("receipt");
+    }
+
+    @Test
+    void anOldDatedChangeThatNothingHasOvertakenIsTakenAlsoByABookThatCannotCatchUp() {
+        Change first = firstChange();
+        Entries late = day.withdrawal(anna, 0, first.at(nowNs()));
+        run(5 * SECOND);
+        network.obstruct(
+                (_, to, message) -> to.peer().validator() == LAST && message instanceof LaneMessage.TipsAre, true);
+        assertThat(send(LAST, day, late)).isEqualTo("receipt");
+    }
+
+    @Test
+    @ExpectedToFail(value = "neither lane knows of the other's change yet", withExceptions = AssertionError.class)
+    void aDatedChangeAndALaterCountedOneThatArriveTogetherDoNotBothGetReceipts() {
+        Change first = firstChange();
+        Entries earlier = seal(day, anna, 100, Optional.of(first.at(nowNs())));
+        run(5 * SECOND);
+        List<Answers> replies = new ArrayList<>();
+        machines.getLast().call(it -> it.submit(day.auction(), earlier, new Sender(1, true), replies::add));
+        String counted = send(1, day, day.withdrawal(anna, 0, first));
+        run(SECOND);
+        assertThat(List.of(counted, word(replies.getFirst()))).containsOnlyOnce("receipt");
     }
 
     @Test
@@ -202,6 +242,15 @@ class RefusalsTest implements Machine.Operator {
         send(1, day, seal(day, anna, 100, Optional.of(first.at(0))));
         agenda.after(100 * MS, obstacle::remove);
         assertThat(send(LAST, day, day.withdrawal(anna, 0, first))).isNotEqualTo("receipt");
+    }
+
+    @Test
+    void butASoleSendersCountedWithdrawalDoesNotMissTheCloseForABookThatCannotCatchUp() {
+        Change first = firstChange();
+        run(57 * SECOND);
+        network.obstruct(
+                (_, to, message) -> to.peer().validator() == LAST && message instanceof LaneMessage.TipsAre, true);
+        assertThat(send(LAST, day, day.withdrawal(anna, 0, first))).isEqualTo("receipt");
     }
 
     @Test
@@ -289,18 +338,28 @@ class RefusalsTest implements Machine.Operator {
     }
 
     private Sealer list(String name, int seconds) {
-        Listing listing = new Listing(
-                name, Agenda.EPOCH_NS + agenda.nowNs() + seconds * SECOND, List.of(Listing.Lot.named("north")));
+        Listing listing = new Listing(name, nowNs() + seconds * SECOND, List.of(Listing.Lot.named("north")));
         Sealer sealer = new Sealer(KEYS.cluster(), listing.id(KEYS.cluster()));
         order(new Instruction.ListAuction(listing, sealer.reserves(List.of(Money.ZERO), dice)));
         return sealer;
     }
 
     private void order(Instruction instruction) {
-        Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), Agenda.EPOCH_NS + agenda.nowNs(), instruction);
+        Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), nowNs(), instruction);
         OrderReply reply = ask(1, (validator, then) -> validator.log().order(order, then));
         assertThat(reply.proof()).isPresent();
         run(200 * MS);
+    }
+
+    private long nowNs() {
+        return Agenda.EPOCH_NS + agenda.nowNs();
+    }
+
+    /** Places a bid to change. */
+    private Change firstChange() {
+        Entries original = bid(day, anna, 100);
+        assertThat(send(1, day, original)).isEqualTo("receipt");
+        return Change.first(slot(day, original));
     }
 
     private Entries bid(Sealer sealer, Sealer.Bidder bidder, long depositCents) {
