@@ -10,6 +10,8 @@
 asks its own validator's other processes, whose word is as good as its own. It says `excluded` only if all lack the slot, 421 if one has it, and 503 if one is down or lacks its rows.
 Anyone can ask, so these searches go one at a time, and callers take turns.
 
+That left `Reader.fates`, which passed on whatever shard its caller named. It now asks every shard before it says `Excluded`. `Trader` has the entries, and asks only their shard through `Bidding.fates`.
+
 **Options that lost.** Refusing a question that names no shard would leave released clients polling for good. Asking other validators would need seven answers from each shard.
 
 **Cost.** In a cluster of several shards, a client of 2.0.0 learns `excluded` only from validators whose processes are all up.

@@ -9,6 +9,7 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,6 +91,16 @@ public final class Bidding {
                                     .orElseGet(Fate.Unknown::new))
                             .toList());
         });
+    }
+
+    /** The final word on each entry, Revealed or Excluded, given a verified result's summary. */
+    public CompletableFuture<List<Fate>> fates(Summary trusted, Entries entries) {
+        return new Revealed(client, trusted)
+                .fates(
+                        shard,
+                        IntStream.range(0, entries.count())
+                                .mapToObj(i -> entries.slot(auction, shard, i))
+                                .toList());
     }
 
     /** One request to one validator, with no retry. The answers are that validator's word, unverified. */

@@ -286,9 +286,12 @@ public final class Reader {
                 });
     }
 
-    /** The final word on each slot, Revealed or Excluded, given a verified result's summary. */
+    /**
+     * The final word on each slot, Revealed or Excluded, given a verified result's summary. It asks {@code shard} first, and
+     * calls a slot excluded only once every shard has. {@link Bidding#fates} needs only the entries' own.
+     */
     public CompletableFuture<List<Fate>> fates(Summary trusted, int shard, List<Digest> slots) {
-        return new Revealed(client, trusted).fates(shard, slots);
+        return new Revealed(client, trusted).fatesAnywhere(shard, slots);
     }
 
     /**

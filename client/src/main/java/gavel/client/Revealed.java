@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -62,29 +63,49 @@ record Revealed(Client client, Summary trusted) {
                 Replies.Pages::next);
     }
 
+    /** For slots that are known to be this shard's. */
     CompletableFuture<List<Fate>> fates(int shard, List<Digest> slots) {
         return Paging.inRuns(slots.size(), Limits.SLOTS, (from, to) -> someFates(shard, slots.subList(from, to)));
     }
 
+    /** A slot does not show its shard, so one that the likely shard lacks is looked for in each other. */
+    CompletableFuture<List<Fate>> fatesAnywhere(int likely, List<Digest> slots) {
+        CompletableFuture<List<Fate>> fates = fates(likely, slots);
+        for (int i = 1; i < trusted.revealed().size(); i++) {
+            int shard = (likely + i) % trusted.revealed().size();
+            fates = Futures.then(fates, known -> askAgainIfExcluded(slots, known, rest -> fates(shard, rest)));
+        }
+        return fates;
+    }
+
     /** One validator's proofs settle the slots that are in. Only the others need agreement. */
     private CompletableFuture<List<Fate>> someFates(int shard, List<Digest> slots) {
-        return Futures.then(fatesInquiry(shard, slots).proven(), first -> {
-            List<Digest> doubted = IntStream.range(0, slots.size())
-                    .filter(i -> first.get(i) instanceof Fate.Excluded)
-                    .mapToObj(slots::get)
+        return Futures.then(
+                fatesInquiry(shard, slots).proven(),
+                first -> askAgainIfExcluded(
+                        slots,
+                        first,
+                        doubted -> Futures.map(
+                                fatesInquiry(shard, doubted)
+                                        .agreed(fates ->
+                                                fates.stream().map(Fate::rank).toList()),
+                                List::getFirst)));
+    }
+
+    private static CompletableFuture<List<Fate>> askAgainIfExcluded(
+            List<Digest> slots, List<Fate> first, Function<List<Digest>, CompletableFuture<List<Fate>>> question) {
+        List<Digest> doubted = IntStream.range(0, slots.size())
+                .filter(i -> first.get(i) instanceof Fate.Excluded)
+                .mapToObj(slots::get)
+                .toList();
+        if (doubted.isEmpty()) {
+            return CompletableFuture.completedFuture(first);
+        }
+        return Futures.map(question.apply(doubted), answers -> {
+            var second = answers.iterator();
+            return first.stream()
+                    .map(fate -> fate instanceof Fate.Excluded ? second.next() : fate)
                     .toList();
-            if (doubted.isEmpty()) {
-                return CompletableFuture.completedFuture(first);
-            }
-            return Futures.map(
-                    fatesInquiry(shard, doubted)
-                            .agreed(fates -> fates.stream().map(Fate::rank).toList()),
-                    agreed -> {
-                        var confirmed = agreed.getFirst().iterator();
-                        return first.stream()
-                                .map(fate -> fate instanceof Fate.Excluded ? confirmed.next() : fate)
-                                .toList();
-                    });
         });
     }
 

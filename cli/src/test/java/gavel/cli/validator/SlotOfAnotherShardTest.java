@@ -3,6 +3,7 @@ package gavel.cli.validator;
 import static gavel.cli.validator.MidAuctionUpgradeTest.CONFIGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Reader;
@@ -11,6 +12,7 @@ import gavel.protocol.api.Urls;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.PinnedTrust;
 import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Summary;
 import gavel.rehearsal.cluster.Folders;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -20,6 +22,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,10 @@ class SlotOfAnotherShardTest {
             assertThat(asked).startsWith("421").contains("shard " + home);
             assertThat(other.fate(row.slot(), "?shard=" + home)).startsWith("421");
             assertThat(decided(other, Digest.ZERO)).startsWith("200").contains("excluded");
+            Summary summary = Futures.await(reader.lot(auction, 0)).summary();
+            assertThat(Futures.await(reader.fates(summary, other.shard(), List.of(Digest.ZERO, row.slot()))))
+                    .extracting(Fate::rank)
+                    .containsExactly(Optional.empty(), Optional.of(row.rank()));
 
             admin.stop(CONFIGS[home]);
             assertThat(other.fate(row.slot(), "")).startsWith("503");

@@ -30,7 +30,7 @@ record Lookups(Trader trader, Digest auction, int shard, BidStore store, Bidding
                     store.verdict(entry).isEmpty() || store.refusal(entry).isPresent());
             if (!open.isEmpty()) {
                 Summary summary = Futures.await(reader().lot(auction, 0)).summary();
-                ask(open, progress, run -> reader().fates(summary, shard, slots(run)));
+                ask(open, progress, run -> bidding.fates(summary, Courier.bytes(run)));
             }
         } else if (now.stage() != Stage.CANCELLED) {
             receipts(select(store::isDoubtful), progress);
@@ -75,10 +75,6 @@ record Lookups(Trader trader, Digest auction, int shard, BidStore store, Bidding
 
     private List<Sealed> select(Predicate<Sealed> test) {
         return store.locked(() -> store.entries().stream().filter(test).toList());
-    }
-
-    private static List<Digest> slots(List<Sealed> entries) {
-        return entries.stream().map(Sealed::slot).toList();
     }
 
     private Reader reader() {
