@@ -1,5 +1,6 @@
 /** The board's reasons, as sentences: why a lot ended as it did, and why lots are still sealed. */
-import type { AuctionInfo, Cluster, LotResult, RevealedRow, RowStatus, Status } from "../client/index.ts";
+import type { AuctionInfo, Cluster, LotResult, Rank, RevealedRow, RowStatus, Status } from "../client/index.ts";
+import { compareRanks } from "../client/verify.ts";
 import { count, money, stamp } from "../ui/format.ts";
 import type { Pulse } from "./source.ts";
 
@@ -15,22 +16,33 @@ const EXCLUSIONS: [RowStatus, string][] = [
 
 export const isValid = (row: RevealedRow): row is Valid => row.status === "won" || row.status === "lost";
 
-/** Valid bids, and then the rest, each by falling amount. Given rank order, equal amounts keep it. */
+/** Valid bids, and then the rest, each by falling amount. The winner is first, and other equal amounts keep their order. */
 export function bestFirst(rows: RevealedRow[]): RevealedRow[] {
   return rows.toSorted(
-    (a, b) => Number(isValid(b)) - Number(isValid(a)) || Number((b.amount ?? -1n) - (a.amount ?? -1n)),
+    (a, b) =>
+      Number(b.status === "won") - Number(a.status === "won") ||
+      Number(isValid(b)) - Number(isValid(a)) ||
+      Number((b.amount ?? -1n) - (a.amount ?? -1n)),
   );
 }
 
-function tie(best: Valid, second: Valid, tied: number): string {
-  const order =
-    best.rank.stampNs === second.rank.stampNs
-      ? `Both it and ${second.account}'s have the stamp ${stamp(best.rank.stampNs)}, and it is first by shard, lane, batch and position`
-      : `It was acknowledged at ${stamp(best.rank.stampNs)}, and ${second.account}'s at ${stamp(second.rank.stampNs)}`;
-  return `It tied with ${count(tied, "other bid")}, and a tie goes to the earliest acknowledgment. ${order}.`;
+/** `since` is the winner's rank in the tie. A row keeps its first rank, also if its bid was changed and came back. */
+function order(best: Valid, since: Rank, second: Valid): string {
+  const [own, other] = [stamp(since.stampNs), stamp(second.rank.stampNs)];
+  const cameBack = compareRanks(best.rank, since) !== 0;
+  const began = cameBack ? `It was changed, and came back at ${own}` : `It was acknowledged at ${own}`;
+  if (compareRanks(second.rank, since) < 0) {
+    return `${began}. After ${other}, ${second.account}'s was changed, and ranks from when it came back, which was later`;
+  }
+  if (since.stampNs === second.rank.stampNs) {
+    return `Both it and ${second.account}'s have the stamp ${own}, and it is first by shard, lane, batch and position`;
+  }
+  return cameBack
+    ? `${began}, before ${second.account}'s was acknowledged at ${other}`
+    : `${began}, and ${second.account}'s at ${other}`;
 }
 
-function outcome(reserve: bigint | undefined, [best, ...rest]: Valid[]): string[] {
+function outcome({ reserve, winner }: LotResult, [best, ...rest]: Valid[]): string[] {
   if (reserve === undefined) {
     return ["The reserve could not be opened, so the lot cannot be sold."];
   }
@@ -48,11 +60,16 @@ function outcome(reserve: bigint | undefined, [best, ...rest]: Valid[]): string[
   if (second === undefined) {
     return [won, "It was the only valid bid."];
   }
-  return [won, tied > 0 ? tie(best, second, tied) : `The next was ${second.account}'s ${money(second.amount)}.`];
+  if (tied === 0) {
+    return [won, `The next was ${second.account}'s ${money(second.amount)}.`];
+  }
+  const rule = `It tied with ${count(tied, "other bid")}, and a tie goes to the earliest acknowledgment.`;
+  return [won, `${rule} ${order(best, winner?.rank ?? best.rank, second)}.`];
 }
 
 /** `rows` is the lot's revealed set, in rank order. */
-export function whyItEnded({ reserve, winner }: LotResult, rows: RevealedRow[]): string[] {
+export function whyItEnded(result: LotResult, rows: RevealedRow[]): string[] {
+  const { reserve, winner } = result;
   const toBeat = winner?.amount ?? reserve;
   const exclusions = EXCLUSIONS.flatMap(([status, why]) => {
     const out = rows.filter((row) => row.status === status);
@@ -61,7 +78,7 @@ export function whyItEnded({ reserve, winner }: LotResult, rows: RevealedRow[]):
       higher > 0 ? ` Among them, ${count(higher, "bid")} exceeded the ${winner ? "price" : "reserve"}.` : "";
     return out.length > 0 ? [`${count(out.length, "bid")} did not count: ${why}.${remark}`] : [];
   });
-  return [...outcome(reserve, bestFirst(rows).filter(isValid)), ...exclusions];
+  return [...outcome(result, bestFirst(rows).filter(isValid)), ...exclusions];
 }
 
 /** The names of the validators that are not among `voting`. */

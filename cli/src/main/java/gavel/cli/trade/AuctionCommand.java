@@ -15,8 +15,10 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.ProvedLot;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -189,8 +191,8 @@ public final class AuctionCommand {
             if (position < 0) {
                 throw new IllegalArgumentException(auction.name() + " has no lot " + Texts.quote(lot));
             }
-            CompletableFuture<List<RevealedRow>> asked =
-                    client.reader().rows(Futures.await(client.reader().lot(auction.id(), position)));
+            ProvedLot proved = Futures.await(client.reader().lot(auction.id(), position));
+            CompletableFuture<List<RevealedRow>> asked = client.reader().rows(proved);
             List<RevealedRow> rows = Futures.await(asked);
             Report<RevealedRow> report = new Report<RevealedRow>()
                     .column("account", RevealedRow::account)
@@ -210,7 +212,18 @@ public final class AuctionCommand {
                     report,
                     rows,
                     "%s of %s: %s.".formatted(lot, auction.name(), Words.count(rows.size(), "row")));
+            proved.result().winner().ifPresent(winner -> noteComebacks(winner, rows));
             return Exit.OK;
+        }
+
+        /** A row keeps its first stamp, so the table alone would show that such a bid should have won. */
+        private void noteComebacks(Offer winner, List<RevealedRow> rows) {
+            rows.stream()
+                    .filter(row -> row.status() == Status.LOST
+                            && row.amount().equals(Optional.of(winner.amount()))
+                            && row.rank().compareTo(winner.rank()) < 0)
+                    .forEach(row -> note("%s's equal bid was changed, and ranks from when it came back: after %s."
+                            .formatted(row.account(), Words.stamp(winner.rank().stampNs()))));
         }
     }
 }

@@ -333,14 +333,15 @@ final class Family {
         return last(entry -> store.refusal(entry).isEmpty()).filter(entry -> !store.isGivenUp(entry));
     }
 
-    /** The latest instruction that counts or may count, or else the latest of all. */
+    /** The latest instruction that counts or may count, or else the latest of all. An idle affirmation gives way to its bid. */
     Sealed decisive() {
-        return store.affirmed(last(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed revealed
+        Sealed latest = last(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed revealed
                         ? revealed.row().status() != Status.UNFUNDED
                                 && !(revealed.row().status() == Status.VOID
                                         && !rivals(entry).isEmpty())
                         : store.verdict(entry).isEmpty())
-                .orElse(last()));
+                .orElse(last());
+        return isIdle(latest) ? store.affirmed(latest) : latest;
     }
 
     /** What a postponement carries over: the latest withdrawal or bid that was not turned down, or else the latest of all. */

@@ -11,7 +11,7 @@ import java.util.Optional;
 /**
  * One of a trader's bids as it stands.
  *
- * @param rank present if the trader holds a receipt
+ * @param rank present if the trader holds a receipt. For a bid that was changed and came back, it is from its comeback
  * @param refusal why it is {@code REFUSED}
  * @param status its row's, once it is {@code REVEALED}
  * @param pending the trader's latest change to it, while that has neither a receipt nor a refusal
@@ -91,17 +91,18 @@ public record OwnBid(
 
     static OwnBid of(BidStore store, BidStore.Sealed bid, boolean cancelled) {
         Family family = store.families().of(bid);
-        Optional<Rank> rank = store.receipt(bid).map(receipt -> receipt.rank());
         Optional<Status> status = Optional.empty();
         State state = family.state(bid);
         if (store.verdict(bid).orElse(null) instanceof Note.Revealed revealed) {
             state = State.REVEALED;
-            rank = Optional.of(revealed.row().rank());
             status = Optional.of(revealed.row().status());
         } else if (store.verdict(bid).orElse(null) instanceof Note.Excluded || (cancelled && family.stands(bid))) {
             state = State.EXCLUDED;
         }
         boolean stands = state == State.ACKNOWLEDGED || state == State.UNCONFIRMED;
+        boolean competes = stands
+                || status.filter(it -> it == Status.WON || it == Status.LOST).isPresent();
+        TieRanks ranks = new TieRanks(store);
         Wish wish = bid.wish();
         return new OwnBid(
                 bid.slot(),
@@ -110,7 +111,7 @@ public record OwnBid(
                 bid.deposit(),
                 wish.reference(),
                 state,
-                rank,
+                competes ? ranks.ofStanding(bid) : ranks.own(bid),
                 state == State.REFUSED ? store.refusal(bid) : Optional.empty(),
                 status,
                 family.meant()
