@@ -25,3 +25,6 @@ Such a line now counts as a row if its figure has a point or a sign, or if the l
 
 **Two ditto marks still gave a row the next one's amount,** if its own was blank or a word, and two in one row hid its deposit, as the next tester showed. Looking for rows inside the cell could not
 find these. Now a quoted cell is refused if each of its quotes would be a whole cell by itself. A sound note that begins and ends with the separator is refused with them.
+
+**A word beside one of the two marks hid them again,** as yet another tester showed. Now one mark that stands alone is enough, if a later line of the cell reads as a row, or if text follows the closing quote.
+With a word beside both, the bytes are those of a sound note of two lines, and are read so.

@@ -186,7 +186,7 @@ final class Desk {
     }
 
     ChangePreview previewWithdrawing(Digest auction, String fileName, byte[] file) {
-        Sheet<BidName> sheet = BidName.FILE.read(fileName, file);
+        Sheet<BidName> sheet = BidName.file(bids(auction)::hasLot).read(fileName, file);
         return new ChangePreview(bids(auction).planWithdrawing(sheet.rows()), sheet.ignored());
     }
 

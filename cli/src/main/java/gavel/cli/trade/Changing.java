@@ -188,8 +188,8 @@ abstract class Changing extends TraderAction {
 
         @Override
         Instruction many(Path file) {
-            List<BidName> names = rows(BidName.FILE, file);
             return (auction, bids) -> {
+                List<BidName> names = rows(BidName.file(bids::hasLot), file);
                 Bids.Withdrawn withdrawn;
                 try (LazyBar bar = new LazyBar(total -> progress("Withdrawals", total))) {
                     withdrawn = bids.withdraw(names, bar);

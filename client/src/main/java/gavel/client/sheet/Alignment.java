@@ -86,9 +86,18 @@ final class Alignment {
         if (tooWide) {
             throw new IllegalArgumentException("it has more cells than the header has names: " + quoting());
         }
-        if (swallowed(line).count() > 1) {
+        if (swallowed(line).count() > 1 || takesInARowAtADitto(line)) {
             throw new IllegalArgumentException("it " + CsvGrids.OPEN_QUOTE);
         }
+    }
+
+    /** The first row may then be blank where it matters, and so look like no row. */
+    private boolean takesInARowAtADitto(Grid.Line line) {
+        String border = String.valueOf(separator);
+        return line.cells().stream()
+                        .anyMatch(cell ->
+                                cell.text().startsWith(border) || cell.text().endsWith(border))
+                && line.unquoted().stream().skip(1).anyMatch(inner -> reads.test(new Row(inner, columns)));
     }
 
     /** For the header, and the titles above it. */

@@ -21,7 +21,7 @@ import org.apache.commons.io.input.BOMInputStream;
 /** A text file, split at each separator that spreadsheets use. The header decides which is right. */
 final class CsvGrids {
     static final String OPEN_QUOTE =
-            "opens a quote that seems to take in the rows below it: close the quote, or put the cell on one line";
+            "opens a quote that seems to take in the cells or rows after it: close the quote, or put the cell on one line";
 
     private CsvGrids() {}
 
@@ -74,7 +74,7 @@ final class CsvGrids {
         List<String> tall = row.stream()
                 .filter(cell -> cell.contains("\n") || cell.contains("\r"))
                 .toList();
-        if (!tall.isEmpty()) {
+        if (!tall.isEmpty() || row.stream().anyMatch(cell -> cell.startsWith(separator))) {
             checkQuotes(row, text, format);
         }
         if (tall.stream().noneMatch(cell -> cell.contains(separator))) {
@@ -113,7 +113,7 @@ final class CsvGrids {
                 .toList();
     }
 
-    /** Within a line, text after a closing quote does no harm. Across lines, that quote was meant to open another cell. */
+    /** Text after a closing quote mostly does no harm. Across lines, or after a ditto mark, that quote was meant to open another cell. */
     private static void checkQuotes(CSVRecord row, String text, CSVFormat format) {
         try (StringReader rest = new StringReader(text)) {
             var _ = rest.skip(row.getCharacterPosition());

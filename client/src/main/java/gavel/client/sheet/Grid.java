@@ -49,6 +49,8 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
 
         enum Kind {
             TEXT,
+            /** Text that is shown in pieces, such as two lines or a figure that is struck out, and so is no one amount. */
+            PIECES,
             /** Stored as a number, so that its point is a decimal point in any language. */
             NUMBER,
             /** Its text is the date or time in ISO form. */
@@ -63,7 +65,7 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
         }
 
         static Cell of(String text) {
-            return new Cell(Kind.TEXT, Texts.clean(text));
+            return new Cell(Texts.hasGapBetweenDigits(text) ? Kind.PIECES : Kind.TEXT, Texts.clean(text));
         }
     }
 }

@@ -49,11 +49,13 @@ public final class Row {
     }
 
     public Optional<Money> optionalMoney(String column) {
-        Optional<Money> amount = read(
-                column,
-                cell -> cell.kind() == Grid.Cell.Kind.NUMBER
-                        ? cell.format().amount(cell.text())
-                        : Decimals.parse(cell.text()));
+        Optional<Money> amount = read(column, cell -> switch (cell.kind()) {
+            case NUMBER -> cell.format().amount(cell.text());
+            case PIECES ->
+                throw new IllegalArgumentException(Texts.quote(cell.text())
+                        + " is in pieces, such as two lines or figures that are struck out or raised: type one amount");
+            default -> Decimals.parse(cell.text());
+        });
         amount.ifPresent(money -> amounts.put(columns.get(column), money));
         return amount;
     }
@@ -93,7 +95,7 @@ public final class Row {
                 throw new IllegalArgumentException(Texts.quote(cell.text())
                         + " has no value, because the workbook was saved without calculating it: open it in a"
                         + " spreadsheet, recalculate everything, and save it again");
-            case TEXT, NUMBER, MERGED, PHONETIC -> parse.apply(cell);
+            case TEXT, PIECES, NUMBER, MERGED, PHONETIC -> parse.apply(cell);
         });
     }
 

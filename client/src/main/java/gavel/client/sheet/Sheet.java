@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,8 +40,16 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
     private static final Pattern UNIT =
             Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS + ")$");
 
-    /** What a kind of file has in it. The first required column says what each row is about. */
-    public record Layout<T>(List<String> required, List<String> optional, Function<Row, T> read) {
+    /**
+     * What a kind of file has in it. The first required column says what each row is about.
+     *
+     * @param isTitle whether a line just above the header that reads so is a title all the same
+     */
+    public record Layout<T>(List<String> required, List<String> optional, Function<Row, T> read, Predicate<T> isTitle) {
+        public Layout(List<String> required, List<String> optional, Function<Row, T> read) {
+            this(required, optional, read, _ -> false);
+        }
+
         /** Throws an IllegalArgumentException, which is {@link Mistakes} if rows are at fault. */
         public Sheet<T> read(Path file) {
             if (Presence.isFolder(file)) {
@@ -120,11 +130,14 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         Optional<Alignment> alignment = header.grid()
                 .separator()
                 .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads, lines));
-        alignment.ifPresent(text -> {
-            try (Stream<Grid.Line> head = header.grid().lines().get()) {
-                head.limit(header.number()).forEach(text::checkHead);
-            }
-        });
+        List<Grid.Line> head = head(header);
+        alignment.ifPresent(text -> head.forEach(text::checkHead));
+        adjoiningHeader(head).stream()
+                .map(line -> new Row(line, columns))
+                .filter(row -> layout.reads(row)
+                        && !layout.isTitle().test(layout.read().apply(row)))
+                .forEach(row -> mistakes.add("row " + row.number()
+                        + ": it is above the header: move it below or, if it is a title, put an empty row after it"));
         Totals totals = new Totals();
         String subject = layout.required().getFirst();
         for (Grid.Line line : lines) {
@@ -212,6 +225,29 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
 
     private static String heading(Grid.Cell cell) {
         return UNIT.matcher(Texts.visible(cell.text()).toLowerCase(Locale.ROOT)).replaceFirst("");
+    }
+
+    /** The lines up to and including the header. */
+    private static List<Grid.Line> head(Header header) {
+        try (Stream<Grid.Line> lines = header.grid().lines().get()) {
+            List<Grid.Line> head = new ArrayList<>();
+            Iterator<Grid.Line> next = lines.iterator();
+            while (head.isEmpty() || head.getLast().number() < header.number()) {
+                head.add(next.next());
+            }
+            return head;
+        }
+    }
+
+    /** The lines above it with no empty one between. A sort that takes the header for a row leaves rows there. */
+    private static List<Grid.Line> adjoiningHeader(List<Grid.Line> head) {
+        int first = head.size() - 1;
+        while (first > 0
+                && !head.get(first - 1).isEmpty()
+                && head.get(first - 1).number() == head.get(first).number() - 1) {
+            first--;
+        }
+        return head.subList(first, head.size() - 1);
     }
 
     private static List<Grid.Line> body(Header header) {

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 /** Text on its way out of and into spreadsheets. */
 public final class Texts {
     private static final Pattern BLANKS = Pattern.compile("[\\h\\v]+");
+    private static final Pattern GAP = Pattern.compile("\\p{Nd}\\p{Cf}*([\\t\\v]|[\\h\\v]{2,})\\p{Cf}*\\p{Nd}");
     private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
 
     /** A spreadsheet that expects semicolons starts a new cell after each one, wherever the commas are. */
@@ -43,6 +44,11 @@ public final class Texts {
     /** Clean, and without the marks of direction and zero-width spaces that come along when text is copied. */
     static String visible(String text) {
         return isPlain(text) ? text : clean(INVISIBLE.matcher(text).replaceAll(""));
+    }
+
+    /** Whether {@link #clean} would leave what looks like the space between thousands, where there was more. */
+    static boolean hasGapBetweenDigits(String text) {
+        return !isPlain(text) && GAP.matcher(text).find();
     }
 
     /** Puts an apostrophe before text that a spreadsheet would run as a formula. */

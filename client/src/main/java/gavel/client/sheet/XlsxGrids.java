@@ -42,6 +42,7 @@ final class XlsxGrids {
     private final Calculation calculation = new Calculation();
     private final Formats formats = new Formats();
     private final UnclearCells unclear = new UnclearCells();
+    private final MarkedTexts marked = new MarkedTexts();
 
     private XlsxGrids() {}
 
@@ -60,7 +61,7 @@ final class XlsxGrids {
                 throw new IllegalArgumentException("it is a zip file but no xlsx workbook: save it as xlsx or CSV");
             }
             styled = hasStyles(zip);
-            Parts.scan(zip, List.of(calculation, formats, unclear));
+            Parts.scan(zip, List.of(calculation, formats, unclear, marked));
         }
         // It reads from memory, so there is nothing to close.
         ReadableWorkbook workbook =
@@ -147,9 +148,10 @@ final class XlsxGrids {
         return Optional.of((time.toLocalDate() + " " + time.toLocalTime()).replaceFirst(" 00:00$", ""));
     }
 
-    private static Grid.Cell text(Cell cell) {
-        return Grid.Cell.of(ESCAPE.matcher(cell.getText())
+    private Grid.Cell text(Cell cell) {
+        Grid.Cell plain = Grid.Cell.of(ESCAPE.matcher(cell.getText())
                 .replaceAll(
                         escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
+        return marked.has(cell.getText()) ? new Grid.Cell(Grid.Cell.Kind.PIECES, plain.text()) : plain;
     }
 }

@@ -57,7 +57,7 @@ final class Accesses {
     }
 
     /** The listing never changes, since the auction's id is its hash. */
-    private synchronized CompletableFuture<Terms> askTerms() {
+    synchronized CompletableFuture<Terms> askTerms() {
         if (terms == null || terms.isCompletedExceptionally()) {
             terms = trader.client().reader().listing(stage.lastHeard().id()).thenApply(Terms::new);
         }

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Revisions.Target;
@@ -218,6 +219,11 @@ public final class Bids {
         boolean compared = compareToPlan();
         List<Target> bids = changes.find(names, _ -> false);
         return store.locked(() -> planned(bids, changes.revisions().withdrawals(bids), compared));
+    }
+
+    /** Whether the auction lists a lot of this name. */
+    public boolean hasLot(String name) {
+        return Futures.await(accesses.askTerms()).hasLot(name);
     }
 
     /** Withdraws many bids. If any name has a mistake, nothing is sent. */

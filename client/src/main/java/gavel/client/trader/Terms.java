@@ -19,6 +19,10 @@ final class Terms {
         listing.lots().forEach(lot -> positions.put(lot.name(), positions.size()));
     }
 
+    boolean hasLot(String name) {
+        return positions.containsKey(name);
+    }
+
     /** Adds a mistake unless the account can put down all of these. */
     static void checkFunds(List<Long> depositsCents, long freeCents, List<String> mistakes) {
         BigDecimal deposits = depositsCents.stream()

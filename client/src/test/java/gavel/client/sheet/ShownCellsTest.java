@@ -123,11 +123,46 @@ class ShownCellsTest {
         assertThatThrownBy(() -> read(file)).hasMessageContaining("row 2, column lot: it has a phonetic guide");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<t>50\n100</t>",
+                "<r><rPr><strike/></rPr><t>120</t></r><r><t xml:space=\"preserve\"> 150</t></r>",
+                "<r><t>120</t></r><r><rPr><vertAlign val=\"superscript\"/></rPr><t>1</t></r>"
+            })
+    void anAmountInPiecesIsRefusedWhereverItsTextIsStored(String pieces) throws IOException {
+        byte[] inCell = rawWorkbook("", "", HEADER, texts("a") + inline(pieces), texts("b") + ONE);
+        Map<String, String> parts = parts(rawWorkbook("", "", HEADER, texts("a") + "<c t=\"s\"><v>1</v></c>"));
+        parts.put("xl/sharedStrings.xml", "<sst><si><t>x</t></si><si>" + pieces + "</si></sst>");
+        for (byte[] file : List.of(inCell, zip(parts))) {
+            assertThatThrownBy(() -> read(file)).hasMessageContainingAll("row 2, column amount", "is in pieces");
+        }
+    }
+
+    @Test
+    void boldFiguresAndALotWithARaisedPieceAreRead() throws IOException {
+        String lot = "<r><t>CO</t></r><r><rPr><vertAlign val=\"subscript\"/></rPr><t>2</t></r>";
+        String amount = "<r><rPr><b/><strike val=\"false\"/></rPr><t>12</t></r><r><t>.50</t></r>";
+        assertThat(read(rawWorkbook("", "", HEADER, inline(lot) + inline(amount))))
+                .extracting(wish -> wish.lot() + " " + wish.amount())
+                .containsExactly("CO2 12.50");
+    }
+
+    @Test
+    void aRowAboveTheHeaderIsRefused() throws IOException {
+        byte[] file = rawWorkbook("", "", texts("a") + ONE, HEADER, texts("m") + ONE);
+        assertThatThrownBy(() -> read(file)).hasMessageContaining("row 1: it is above the header");
+    }
+
     @Test
     void aWorkbookWithManyComparisonsIsSound() throws IOException {
         String formula = "<c><f>" + "A1&gt;".repeat(100_001) + "0</f><v>1</v></c>";
         assertThat(read(rawWorkbook("", "", HEADER, texts("a") + ONE + ONE + formula)))
                 .hasSize(1);
+    }
+
+    private static String inline(String pieces) {
+        return "<c t=\"inlineStr\"><is>" + pieces + "</is></c>";
     }
 
     private static List<Wish> read(byte[] file) {

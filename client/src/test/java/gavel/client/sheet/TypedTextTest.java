@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Imports;
+import gavel.client.trader.BidName;
 import gavel.client.trader.Wish;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CSV as people type it, and as scripts write it. A slash stands for the end of a line. */
 class TypedTextTest {
@@ -96,6 +99,10 @@ class TypedTextTest {
             lot,note,amount/a,"two/lines, or so",98    | a 98.00 -
             lot,amount,note/a,98,"say/""when""/" /b,1, | a 98.00 - b 1.00 -
             lot;"amount/(EUR)";note/a;98;              | a 98.00 -
+            Bids;Monday/lot;amount/a;98                | a 98.00 -
+            Year;2027//lot;amount/a;98                 | a 98.00 -
+            Year;2027/;/lot;amount/a;98                | a 98.00 -
+            lot;amount;note/a;"1 200/";"12/300"        | a 1200.00 -
             lot;amount/total;98                        | total 98.00 -
             lot;amount/a;1/total;98/b;2                | a 1.00 - total 98.00 - b 2.00 -
             """)
@@ -121,6 +128,10 @@ class TypedTextTest {
             lot;note;amount/a;";tbd/b;";2                            | row 2
             lot;amount;note/a;1;"/b;;"                               | row 2
             lot;amount;by;deposit;note/a;1;";500;"                   | row 2
+            lot;note;amount/a;";/b;pipe 12";2                        | row 2
+            lot;note;amount/a;" (peak);/b;";2                        | row 2
+            lot;note;amount/a;";tbd/b;dto. ";2                       | row 2
+            lot;amount;by;deposit;note/a;1;";500;"x y"               | row 2
             lot;amount;note/FR 1;1;"/FR 2;1O;"                       | row 2
             lot;amount;note/FR 1;1;"peak/FR 2;1.200;pipe 12"         | row 2
             """)
@@ -133,6 +144,28 @@ class TypedTextTest {
     void aRowWithAnotherLanguagesWordIsATotalIfItAddsUp(String word) {
         assertThatThrownBy(() -> read("lot;amount/a;1/b;2/" + word + ";3")).hasMessageContaining("row of totals");
         assertThat(read("lot;amount/a;1/" + word + ";3")).contains(word);
+    }
+
+    @Test
+    void rowsThatASortHasPutAboveTheHeaderAreRefused() {
+        assertThatThrownBy(() -> read("Bids//a;1/b;tbd/c;3/lot;amount/m;4"))
+                .hasMessageContainingAll("row 3: it is above the header", "row 5: it is above the header");
+    }
+
+    @Test
+    void aboveAFileOfWithdrawalsOnlyALotIsRefused() {
+        Sheet.Layout<BidName> layout = BidName.file(List.of("east", "north")::contains);
+        assertThat(layout.read("gone", "Withdrawals\nlot\nnorth".getBytes(UTF_8))
+                        .rows())
+                .hasSize(1);
+        assertThatThrownBy(() -> layout.read("gone", "east\nlot\nnorth".getBytes(UTF_8)))
+                .hasMessageContaining("row 1: it is above the header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"50/100\"", "50\t100", "50  100", "\"120 /250,00\""})
+    void twoAmountsInACellAreNotJoined(String cell) {
+        assertThatThrownBy(() -> read("lot;amount/a;" + cell)).hasMessageContainingAll("column amount", "is in pieces");
     }
 
     @Test

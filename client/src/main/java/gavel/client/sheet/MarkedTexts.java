@@ -1,0 +1,54 @@
+package gavel.client.sheet;
+
+import static gavel.client.sheet.Parts.attribute;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+
+/** A workbook's texts of which a piece is struck out, raised or lowered. The xlsx library joins the pieces. */
+final class MarkedTexts implements Parts.Reader {
+    private final Set<String> marked = new HashSet<>();
+    private final StringBuilder text = new StringBuilder();
+    private String textsPart = "";
+    private boolean inPieceFormat;
+    private boolean isMarked;
+
+    /** For after the scan. */
+    boolean has(String joined) {
+        endText();
+        return marked.contains(joined);
+    }
+
+    @Override
+    public void onElement(String part, String element, XMLStreamReader xml) throws XMLStreamException {
+        if (element.equals("si") || element.equals("is")) {
+            textsPart = part;
+        }
+        // Drawings and comments have elements of the same names.
+        if (!part.equals(textsPart)) {
+            return;
+        }
+        switch (element) {
+            case "si", "is", "rPh" -> endText();
+            case "rPr" -> inPieceFormat = true;
+            case "strike", "vertAlign" ->
+                isMarked |= inPieceFormat && !List.of("0", "false", "baseline").contains(attribute(xml, "val"));
+            case "t" -> {
+                inPieceFormat = false;
+                text.append(xml.getElementText());
+            }
+            default -> {}
+        }
+    }
+
+    private void endText() {
+        if (isMarked) {
+            marked.add(text.toString());
+        }
+        text.setLength(0);
+        isMarked = false;
+    }
+}
