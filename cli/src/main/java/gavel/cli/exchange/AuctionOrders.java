@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,6 +27,12 @@ final class AuctionOrders {
     private static final String REASON = "Why, in one line. Everyone can read it.";
 
     private AuctionOrders() {}
+
+    /** Only the names of a predecessor's auctions carry over, so any command with one may have been given there. */
+    private static boolean isInherited(Client client, String name) {
+        return client.cluster().roster().epoch() > 1
+                && Futures.await(client.reader().isInheritedName(name));
+    }
 
     abstract static class Offering extends Cancelling {
         record Listed(boolean changed, Digest auction, String name, long closeNs, int lots) {}
@@ -172,6 +179,12 @@ final class AuctionOrders {
                 description = "Allow a close before the present one. Every bid is still cancelled.")
         private boolean earlier;
 
+        @Option(
+                names = "--auction",
+                paramLabel = "ID",
+                description = "The id of the auction to postpone. It is needed if its name was used before a handover.")
+        private @Nullable String meant;
+
         @Override
         void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {
             List<AuctionInfo> all = Futures.await(client.reader().auctions());
@@ -182,6 +195,7 @@ final class AuctionOrders {
                 throw refusal(client, "these lots were listed with this close before: choose another close");
             }
             if (!old.id().equals(id)) {
+                refuseUnlessMeant(client, old);
                 if (fromNow) {
                     refuseARepeat(client, listing, reserves);
                 }
@@ -215,6 +229,22 @@ final class AuctionOrders {
                     .filter(auction -> auction.name().equals(name) && !auction.hasEnded())
                     .map(AuctionInfo::id)
                     .toList();
+        }
+
+        private void refuseUnlessMeant(Client client, AuctionInfo old) {
+            String advice = "To postpone the %s whose close is set for %s, give --auction %s"
+                    .formatted(old.name(), Words.time(old.closeNs()), old.id());
+            if (meant == null && isInherited(client, old.name())) {
+                throw new IllegalArgumentException(
+                        "nothing was changed: this command could be a repeat of one from before the handover. "
+                                + advice);
+            }
+            if (meant != null && !meant.equals(old.id().toString())) {
+                throw refusal(
+                        client,
+                        "nothing was changed: that id is not the latest auction of this name, so this command may have"
+                                + " taken effect already. " + advice);
+            }
         }
 
         /** Not a success: whoever does mean a second postponement must not think that it happened. */
@@ -315,15 +345,13 @@ final class AuctionOrders {
                     .filter(other -> other.name().equals(name) && other.hasEnded())
                     .filter(other -> other.reason().map(reason::equals).orElse(true))
                     .findFirst()
-                    .ifPresent(earlier -> {
+                    .map(earlier -> "whose close was set for " + Words.time(earlier.closeNs()))
+                    .or(() -> Optional.of("before the handover").filter(_ -> isInherited(client, auction.name())))
+                    .ifPresent(which -> {
                         throw new IllegalArgumentException(
-                                ("nothing was cancelled: this command could be a repeat of one for the %s whose close was set"
-                                                + " for %s. To cancel the one that closes at %s, give its id in place of its name: %s")
-                                        .formatted(
-                                                name,
-                                                Words.time(earlier.closeNs()),
-                                                Words.time(auction.closeNs()),
-                                                auction.id()));
+                                ("nothing was cancelled: this command could be a repeat of one for the %s %s."
+                                                + " To cancel the one that closes at %s, give its id in place of its name: %s")
+                                        .formatted(name, which, Words.time(auction.closeNs()), auction.id()));
                     });
         }
     }

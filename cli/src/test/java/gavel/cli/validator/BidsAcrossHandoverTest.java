@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Gavel;
 import gavel.protocol.file.Json;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.PipedReader;
 import java.io.PipedWriter;
 import java.io.PrintWriter;
@@ -16,6 +17,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A trader's command to a successor may be a repeat of one for its predecessor's auctions. */
+/** A command to a successor may be a repeat of one for its predecessor's auctions. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BidsAcrossHandoverTest {
     private static final List<String> MEMBERS = List.of("a", "b");
@@ -31,12 +35,14 @@ class BidsAcrossHandoverTest {
     private static final String NEXT = " --cluster @2/a/cluster.json";
     private static final String KEY = " --key @exchange.key";
     private static final String BID = "bid place north 20 --account @anna";
+    private static final String CANCEL_PEAK = "exchange cancel peak --reason Moving";
 
     @TempDir
     static Path folder;
 
     private static Administrator admin;
     private static String daily;
+    private static String postponePeak;
 
     @BeforeAll
     static void bidAndHandOver() throws Exception {
@@ -54,11 +60,13 @@ class BidsAcrossHandoverTest {
         admin.ok("exchange list @lots.csv --name daily --close +1h" + KEY + OLD);
         admin.ok(BID + " --auction daily" + OLD);
         admin.ok("exchange cancel daily --reason Moving" + KEY + OLD);
+        admin.ok("exchange list @lots.csv --name peak --close +1h" + KEY + OLD);
+        postponePeak = "exchange postpone @lots.csv --name peak --reason Fault --close "
+                + Instant.now().plus(Duration.ofHours(3)).truncatedTo(ChronoUnit.SECONDS);
+        admin.ok(postponePeak + KEY + OLD);
+        admin.ok(CANCEL_PEAK + KEY + OLD);
         admin.ok("exchange hand-over --to @2/a/cluster.json" + KEY + OLD);
-        daily = Json.mapper()
-                .readTree(admin.ok("exchange list @lots.csv --name daily --close +1h --json" + KEY + NEXT))
-                .path("auction")
-                .asText();
+        daily = listed("exchange list @lots.csv --name daily --close +1h");
     }
 
     @AfterAll
@@ -81,6 +89,22 @@ class BidsAcrossHandoverTest {
     }
 
     @Test
+    void theExchangesRepeatsLeaveTheSuccessorsAuctionAloneUnlessTheyGiveItsId() throws Exception {
+        String peak = listed("exchange list @lots.csv --name peak --close +1h");
+        String fromNow = "exchange postpone @lots.csv --name peak --reason Fault --close +4h";
+        admin.refused(CANCEL_PEAK + KEY + NEXT, 2, "give its id in place of its name: " + peak);
+        admin.refused(postponePeak + KEY + NEXT, 2, "give --auction " + peak);
+        admin.refused(fromNow + KEY + NEXT, 2, "give --auction " + peak);
+        assertThat(admin.ok(BID + " --auction " + peak + NEXT)).contains("acknowledged");
+
+        String later = listed(postponePeak + " --auction " + peak);
+        assertThat(listed(postponePeak + " --auction " + peak)).isEqualTo(later);
+        admin.refused(fromNow + " --auction " + peak + KEY + NEXT, 2, "may have taken effect already");
+        assertThat(admin.ok("exchange cancel " + later + " --reason Moving" + KEY + NEXT))
+                .contains("Cancelled peak");
+    }
+
+    @Test
     void theOldClustersLastAuctionDoesNotPassForTheLatest() {
         admin.refused("account winnings --account @anna" + OLD, 2, "has handed over");
     }
@@ -89,6 +113,13 @@ class BidsAcrossHandoverTest {
     void aDeskOnTheOldClusterKnowsThatItsFundsAreOld() throws Exception {
         assertThat(desksFunds(OLD).has("handedOverTo")).isTrue();
         assertThat(desksFunds(NEXT).has("handedOverTo")).isFalse();
+    }
+
+    private static String listed(String command) throws IOException {
+        return Json.mapper()
+                .readTree(admin.ok(command + " --json" + KEY + NEXT))
+                .path("auction")
+                .asText();
     }
 
     /** What a desk that is started now gives its page. */
