@@ -7,7 +7,10 @@ import static gavel.core.log.Market.payOut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import gavel.core.Agenda;
+import gavel.core.NetworkedHost;
 import gavel.core.TestCluster;
+import gavel.core.VirtualHost;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
@@ -23,10 +26,18 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.BlockHeader;
+import gavel.protocol.log.Body;
+import gavel.protocol.log.Chain;
+import gavel.protocol.log.Commit;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,26 +197,61 @@ class LedgerTest {
     }
 
     @Test
+    void oneThatTookOverUnderAnEarlierReleaseFindsThemInItsFirstBlocks() {
+        Market next = market.next(1);
+        endOneDay(next);
+        List<Order> orders = new ArrayList<>(List.of(next.order(credit("early", "alice", 1))));
+        inheritance(market, ledger).forEach(page -> orders.add(next.order(page)));
+        LogArchive archive =
+                new LogArchive(new NetworkedHost(new Agenda(), new Random(1), VirtualHost.emptyDisk(), (_, _) -> {}));
+        Chain heir = new Chain(next.cluster);
+        LoggedNames names = new LoggedNames();
+        for (Order order : orders) {
+            assertThat(names.readFrom(archive)).isEmpty();
+            Body body = new Body(List.of(new Command.OrderV1(order)));
+            BlockHeader header = heir.next(body, body.digest()).orElseThrow();
+            Block block = new Block(new Commit(0, header, KEYS.certify(header.digest(), 1)), body);
+            heir.apply(block);
+            archive.put(block);
+        }
+        assertThat(heir.ledger().mayLackInheritedNames()).isTrue();
+        assertThat(names.readFrom(archive)).contains(Set.of("day"));
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "an older log must lead to the checkpoints that it had, which hold no names",
+            value = "an older log must lead to the checkpoints that it had, so its last one holds no names",
             withExceptions = AssertionError.class)
-    void soDoesOneThatTookOverUnderAnEarlierRelease() {
-        assertThat(heirOfOneDay(market.next(1), Command.OrderV1::new).hasInheritedName("day"))
-                .isTrue();
+    void andHandsThemOnToItsOwnHeir() {
+        Market second = market.next(1);
+        Market third = second.next(1);
+        Ledger between = heirOfOneDay(second, Command.OrderV1::new);
+        between.apply(List.of(second.order(Instruction.HandOver.to(third.cluster))));
+        Ledger heir = new Ledger(third.cluster);
+        inheritance(second, between).forEach(page -> heir.apply(List.of(third.order(page))));
+        var _ = heir.predecessor().orElseThrow();
+        assertThat(heir.hasInheritedName("day")).isTrue();
     }
 
     private Ledger heirOfOneDay(Market next, Function<Order, Command> form) {
+        endOneDay(next);
+        Ledger heir = new Ledger(next.cluster);
+        inheritance(market, ledger).forEach(page -> heir.apply(List.of(form.apply(next.order(page)))));
+        return heir;
+    }
+
+    private void endOneDay(Market next) {
         list("day");
         close("day");
         apply(market.settle("day", "alice", 5));
         order(Instruction.HandOver.to(next.cluster));
-        List<byte[]> pages = ledger.snapshot().pages();
-        Checkpoint last = Checkpoint.of(ledger.snapshot(), Digest.ZERO, pages);
-        var certified = new CertifiedCheckpoint(last, KEYS.certify(last.statement(), 1));
-        Ledger heir = new Ledger(next.cluster);
-        Instruction.Inherit.from(market.cluster, certified, pages)
-                .forEach(page -> heir.apply(List.of(form.apply(next.order(page)))));
-        return heir;
+    }
+
+    private static List<Instruction.Inherit> inheritance(Market from, Ledger handedOver) {
+        List<byte[]> pages = handedOver.snapshot().pages();
+        Checkpoint last = Checkpoint.of(handedOver.snapshot(), Digest.ZERO, pages);
+        return Instruction.Inherit.from(
+                from.cluster, new CertifiedCheckpoint(last, from.keys.certify(last.statement(), 1)), pages);
     }
 
     @Test

@@ -523,7 +523,7 @@ paths:
         - {name: auction, in: path, required: true, description: A name., schema: {type: string}}
       responses:
         "200":
-          description: It has no proof, so believe 2q - n validators. A handover by a release before 3.0.0 passed on no names.
+          description: It has no proof, so believe 2q - n validators. Names from before a handover by a release before 3.0.0 are lost at the next handover.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.InheritedName"}}
             application/vnd.gavel.wire: {}

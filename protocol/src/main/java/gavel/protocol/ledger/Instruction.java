@@ -226,7 +226,7 @@ public sealed interface Instruction extends Order.Content {
             requirePage(bytes);
         }
 
-        Inherit current() {
+        public Inherit current() {
             return new Inherit(roster.roster(), key, last, page, bytes);
         }
     }

@@ -149,6 +149,11 @@ public final class Ledger {
         return succession.hasName(auction);
     }
 
+    /** Whether it had a predecessor and holds none of its names, as after a handover before the upgrade. */
+    public boolean mayLackInheritedNames() {
+        return succession.mayLackNames();
+    }
+
     /** The id of the cluster that this one handed over to. Its log is then at an end. */
     public Optional<Digest> successor() {
         return succession.successor();

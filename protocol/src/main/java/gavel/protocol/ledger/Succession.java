@@ -43,6 +43,10 @@ final class Succession {
         return names.contains(auction);
     }
 
+    boolean mayLackNames() {
+        return predecessor.isPresent() && names.isEmpty();
+    }
+
     List<String> names() {
         return List.copyOf(names);
     }

@@ -125,7 +125,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             3)
                     .in("core.lane.Voter", ".map(batch.header()::aimFor)", ".map(_ -> batch.header().aimNs())")
                     .in("core.lane.Voter", "|| !lane.backs(claim)", ""),
-            bug("an aim acked before the clock", STAMPS_FOLLOW_HONEST_CLOCKS, 4, 1)
+            bug("an aim acked before the clock", STAMPS_FOLLOW_HONEST_CLOCKS, 4, 1, 6)
                     .in("core.lane.Voter", "aimNs < wallNs && aimNs <=", "aimNs < closeNs && aimNs <="),
             bug("a vote clock that follows the latest vote", STAMPS_FOLLOW_HONEST_CLOCKS, 5, 3)
                     .in(
