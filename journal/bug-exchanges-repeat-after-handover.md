@@ -6,7 +6,7 @@
 
 **Cause.** Both commands looked for an earlier meaning among the present cluster's auctions only. The trader's commands had been [mended for this](bug-repeat-bids-in-successor.md), and these had not.
 
-**Fix.** If a predecessor has used the name, `cancel` needs the id in its place, and `postpone` needs it as `--auction`. The error gives the id.
+**Fix.** If a predecessor has used the name, `cancel` needs the id in its place, and `postpone` needs it as `--id`. The error gives the id.
 
 **An option that lost.** Letting a close with a date through would need no new option. But only names carry over, so the new cluster cannot tell that these lots had that close before.
 

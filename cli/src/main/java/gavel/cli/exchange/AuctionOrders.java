@@ -180,7 +180,7 @@ final class AuctionOrders {
         private boolean earlier;
 
         @Option(
-                names = "--auction",
+                names = "--id",
                 paramLabel = "ID",
                 description = "The id of the auction to postpone. It is needed if its name was used before a handover.")
         private @Nullable String meant;
@@ -232,7 +232,7 @@ final class AuctionOrders {
         }
 
         private void refuseUnlessMeant(Client client, AuctionInfo old) {
-            String advice = "To postpone the %s whose close is set for %s, give --auction %s"
+            String advice = "To postpone the %s whose close is set for %s, give --id %s"
                     .formatted(old.name(), Words.time(old.closeNs()), old.id());
             if (meant == null && isInherited(client, old.name())) {
                 throw new IllegalArgumentException(

@@ -93,13 +93,13 @@ class BidsAcrossHandoverTest {
         String peak = listed("exchange list @lots.csv --name peak --close +1h");
         String fromNow = "exchange postpone @lots.csv --name peak --reason Fault --close +4h";
         admin.refused(CANCEL_PEAK + KEY + NEXT, 2, "give its id in place of its name: " + peak);
-        admin.refused(postponePeak + KEY + NEXT, 2, "give --auction " + peak);
-        admin.refused(fromNow + KEY + NEXT, 2, "give --auction " + peak);
+        admin.refused(postponePeak + KEY + NEXT, 2, "give --id " + peak);
+        admin.refused(fromNow + KEY + NEXT, 2, "give --id " + peak);
         assertThat(admin.ok(BID + " --auction " + peak + NEXT)).contains("acknowledged");
 
-        String later = listed(postponePeak + " --auction " + peak);
-        assertThat(listed(postponePeak + " --auction " + peak)).isEqualTo(later);
-        admin.refused(fromNow + " --auction " + peak + KEY + NEXT, 2, "may have taken effect already");
+        String later = listed(postponePeak + " --id " + peak);
+        assertThat(listed(postponePeak + " --id " + peak)).isEqualTo(later);
+        admin.refused(fromNow + " --id " + peak + KEY + NEXT, 2, "may have taken effect already");
         assertThat(admin.ok("exchange cancel " + later + " --reason Moving" + KEY + NEXT))
                 .contains("Cancelled peak");
     }
