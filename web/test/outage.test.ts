@@ -17,7 +17,7 @@ const market = new Market();
 let long: Hex;
 let briefCloseMs: number;
 let signal: Awaited<ReturnType<Market["freezer"]>>;
-let pages: Record<"restarted" | "lacking" | "late" | "standby", Page>;
+let pages: Record<"restarted" | "lacking" | "unchanged" | "late" | "standby", Page>;
 
 const held = async (account: string): Promise<string> =>
   JSON.parse(await market.gavel("account", "show", "--account", account, "--json")).balance.held;
@@ -55,21 +55,27 @@ const withdrawsAsTheOutageBegins = () =>
 
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4");
-  await market.enrol(["restarted", "lacking", "standby"], "1000000");
+  await market.enrol(["restarted", "lacking", "unchanged", "standby"], "1000000");
   long = await market.list("long", "+2h", LOTS);
   const file = market.file("bids.csv", ["lot,amount", ...NAMES.map((lot) => `${lot},1400`)]);
-  const [restarted, lacking, standby] = await Promise.all([
+  const [restarted, lacking, unchanged, standby] = await Promise.all([
     market.bid("restarted", long, "send", file).then(async () => market.openAt(long, await market.desk("restarted"))),
     onOldCopy("lacking", long),
+    market
+      .bid("unchanged", long, "place", "lot-a", "1400")
+      .then(async () => market.openAt(long, await market.desk("unchanged"))),
     market.desk(market.backUp("standby")).then((address) => market.openAt(long, address)),
   ]);
   await type(standby, "lot-b", "1500");
   await see(standby, "Check before you send");
   await market.bid("standby", long, "place", "lot-b", "1500");
   signal = await market.freezer([1, 2, 3, 4]);
-  pages = { restarted, lacking, standby, late: await withdrawsAsTheOutageBegins() };
+  pages = { restarted, lacking, unchanged, standby, late: await withdrawsAsTheOutageBegins() };
   await press(standby, "Seal and send 1 bid");
   await press(lacking, "Withdraw the bid on lot-a");
+  await change(unchanged, "lot-a");
+  await unchanged.getByLabel("New amount").fill("1400");
+  await press(unchanged, "Replace");
 });
 
 after(async () => {
@@ -111,6 +117,16 @@ test("the withdrawal of a bid that the folder lacks is shown as pending, with no
   await see(pages.lacking, "verified receipt: 0 of 1 bid. No receipt yet: 1");
 });
 
+test("asking for the amount that stands is not said to have a receipt because the bid has one", async () => {
+  const desk = pages.unchanged;
+  await see(desk, "The replacement at 1,400.00 on lot-a");
+  // The second reading of the folder was asked for after the answer, and the third after that was shown.
+  for (let reading = 0; reading < 3; reading++) {
+    await desk.waitForResponse("**/bids?*");
+  }
+  assert.match(await desk.locator("main").innerText(), /has no receipt yet.*whose change is pending/s);
+});
+
 test("a restarted desk sends its pending changes though no page is opened", async () => {
   await market.killDesk("restarted");
   await market.desk("restarted");
@@ -126,6 +142,10 @@ test("a restarted desk sends its pending changes though no page is opened", asyn
 
 test("the withdrawal of a bid that the folder lacks is sent again, and its report follows", async () => {
   await see(pages.lacking, "Withdrawn in long, with a verified receipt: 1 of 1 bid");
+});
+
+test("and so does the report of the unchanged amount", async () => {
+  await see(pages.unchanged, "The replacement at 1,400.00 on lot-a in long has a verified receipt");
 });
 
 test("a withdrawal that missed the close is not called done because its bid had been replaced", async () => {

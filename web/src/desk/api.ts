@@ -102,7 +102,14 @@ export interface Stored {
   bids: OwnBid[];
   /** The account's bids that its folder lacks. */
   unknown: UnknownBid[];
-  remarks: { withdrawals: Withdrawal[]; replaced: Hex[]; heldBack: Hex[]; retries: { slot: Hex; earlier: Hex }[] };
+  remarks: {
+    withdrawals: Withdrawal[];
+    replaced: Hex[];
+    heldBack: Hex[];
+    retries: { slot: Hex; earlier: Hex }[];
+    /** The bids whose amount was asked for again, if that is not confirmed. */
+    unaffirmed: { slot: Hex; objection?: Reason }[];
+  };
 }
 
 export type UnknownBid = Pick<OwnBid, "slot" | "lot" | "deposit" | "state">;

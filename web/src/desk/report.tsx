@@ -106,9 +106,14 @@ function withdrawn(auction: Auction, outcomes: Outcome[]): Words {
 function words(auction: Auction, sent: Sent, since: Stored | undefined): Words {
   const now = new Map(since?.bids.map((bid) => [bid.slot, bid]));
   const earlierTries = new Map(since?.remarks.retries.map(({ slot, earlier }) => [slot, earlier]));
-  // A refusal says why, which the result does not.
-  const latest = (bid: OwnBid) => {
+  const unaffirmed = new Map(since?.remarks.unaffirmed.map((remark) => [remark.slot, remark]));
+  const latest = (bid: OwnBid): OwnBid => {
     const row = now.get(earlierTries.get(bid.slot) ?? bid.slot) ?? bid;
+    // An unchanged amount has the slot of the first bid, whose receipt is not this instruction's.
+    if (bid.state === "unconfirmed" && row.state === "acknowledged" && unaffirmed.has(row.slot)) {
+      return { ...row, ...unaffirmed.get(row.slot), state: "unconfirmed" };
+    }
+    // A refusal says why, which the result does not.
     return bid.refusal && row.state === "excluded" ? bid : row;
   };
   switch (sent.type) {

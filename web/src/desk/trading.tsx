@@ -62,8 +62,12 @@ function Winnings({ winnings, bids }: { winnings: Won[]; bids: OwnBid[] }) {
 /** What is not certain about the bids of an auction that has not ended. */
 function Doubts({ stored: { bids, unknown, remarks } }: { stored: Stored }) {
   const heldBack = new Set(remarks.heldBack);
+  const unaffirmed = new Set(remarks.unaffirmed.map(({ slot }) => slot));
   const due = bids.filter(({ slot, state }) => state === "unconfirmed" && !heldBack.has(slot));
-  const changing = due.some(({ pending }) => pending) || remarks.withdrawals.some(({ state }) => state === "pending");
+  const changing =
+    due.some(({ pending }) => pending) ||
+    bids.some(({ slot, state }) => state === "acknowledged" && unaffirmed.has(slot)) ||
+    remarks.withdrawals.some(({ state }) => state === "pending");
   const missing = unknown.filter(stands);
   const lots = [...new Set(missing.map(({ lot }) => lot))];
   return (

@@ -241,7 +241,7 @@ class ReturningCopyTest extends Market {
         ok("bid place south 110 --deposit 9000 --further");
         // This waits until the validators have counted it.
         ok("account show");
-        Path lower = file("lower", "lot,amount\nsouth,90\nnorth,90\n");
+        Path lower = file("lower", "lot,amount\nsouth,250\nnorth,90\n");
         weather.withoutQuorum(() -> run("bid replace --file %s --account %s", lower, old));
         List<OwnBid> replacements = withBids(old, bids -> {
             bids.resend(Progress.NONE);

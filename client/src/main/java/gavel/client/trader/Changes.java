@@ -91,11 +91,8 @@ record Changes(
         var _ = change(List.of(), withdrawals, this::withdrawing, progress);
         List<Target> prices =
                 changes.stream().filter(change -> !change.bid().isWithdrawal()).toList();
-        List<Repricing> repricings = prices.stream()
-                .map(Target::bid)
-                .map(change -> new Repricing(
-                        BidName.of(change.slot().toString()), change.wish().amount(), Optional.of(change.deposit())))
-                .toList();
+        List<Repricing> repricings = store.locked(
+                () -> prices.stream().map(Target::bid).map(revisions::again).toList());
         var _ = change(List.of(), prices, bids -> afterSending(() -> replacing(bids, repricings, true)), progress);
     }
 
@@ -263,12 +260,16 @@ record Changes(
         return bids.stream().map(bid -> bid.or(aheadNs)).toList();
     }
 
-    /** The trader is told that the command failed, so nothing may finish its replacements unasked. */
+    /**
+     * The trader is told that the command failed, so nothing may finish its replacements unasked. One that lacks only funds
+     * may have been taken, and stays unconfirmed.
+     */
     void giveUpPrices(List<Sealed> changes, Progress progress) {
         withdrawUnwanted(changes, progress);
         var _ = store.locked(() -> {
             changes.stream()
-                    .filter(change -> store.isOwnBid(change) && revisions.fallsShort(change))
+                    .filter(change ->
+                            store.isOwnBid(change) && revisions.fallsShort(change) && !revisions.lacksOnlyFunds(change))
                     .forEach(store::giveUp);
             return changes;
         });

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.OwnBid.State;
+import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.protocol.lane.Receipt;
@@ -172,9 +173,39 @@ final class Family {
         return members().getLast();
     }
 
-    /** Whether the change, once it has a receipt, overrides all that another copy of the folder sealed. */
+    /** Whether the change stands once it has a receipt, whatever another copy of the folder has sealed. */
     boolean prevails(Sealed change) {
+        return overridesAll(change) && unseenDeposit(change).isEmpty();
+    }
+
+    boolean overridesAll(Sealed change) {
         return rivals(change).isEmpty() && stray().isEmpty() && !doubles(change);
+    }
+
+    /**
+     * The smaller deposit that another copy had left the bid with, if this unconfirmed change was sealed without knowing. No
+     * check of the funds has allowed for that rise, so it may be unfunded though it has a receipt.
+     */
+    Optional<Money> unseenDeposit(Sealed change) {
+        if (store.foundCount() == 0 || !store.isUnchecked(change)) {
+            return Optional.empty();
+        }
+        return members().reversed().stream()
+                .dropWhile(entry -> !entry.equals(change))
+                .filter(entry ->
+                        store.isFound(entry) || (store.receipt(entry).isPresent() && !store.isUnchecked(entry)))
+                .findFirst()
+                .filter(before -> before.deposit().compareTo(change.deposit()) < 0
+                        && isGivenBefore(before, store.given(change).orElseThrow())
+                        && foundSince(change).contains(before))
+                .map(Sealed::deposit);
+    }
+
+    private boolean isGivenBefore(Sealed other, Moment moment) {
+        return moment.isAfterDateOf(other)
+                || store.receipt(other)
+                        .filter(receipt -> receipt.rank().stampNs() <= moment.clusterNs())
+                        .isPresent();
     }
 
     /** Another copy's entries that override this one, and any that has the same revision, since only one of those counts. */

@@ -36,7 +36,7 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
         sealAgain(store.locked(() -> givenLast(stuck(stuck), aheadNs)), progress);
     }
 
-    /** One that cannot be, as for a lack of funds, is given up and stops no other. It then throws. */
+    /** One that cannot be stops no other. If it lacks only funds it stays unconfirmed, and otherwise it is given up, which throws. */
     private void sealAgain(List<Target> latest, Progress progress) {
         try {
             changes.sealAgain(latest, progress);
@@ -46,7 +46,11 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
             }
             AuctionStage.requireOpen(changes.stage().lastHeard());
             if (latest.size() == 1) {
-                changes.giveUpPrices(List.of(latest.getFirst().bid()), progress);
+                Sealed change = latest.getFirst().bid();
+                if (store.locked(() -> revisions.lacksOnlyFunds(change))) {
+                    return;
+                }
+                changes.giveUpPrices(List.of(change), progress);
                 throw e;
             }
             try {

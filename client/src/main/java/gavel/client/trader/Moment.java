@@ -23,6 +23,11 @@ record Moment(long localNs, Optional<Long> aheadNs) {
         return Change.revisionAt(clusterNs());
     }
 
+    /** A count says nothing of the time. */
+    boolean isAfterDateOf(BidStore.Sealed change) {
+        return Change.isDate(change.revision()) && change.revision() < revision();
+    }
+
     /** Takes the present difference between the clocks, if none was known then. */
     Moment or(Optional<Long> presentAheadNs) {
         return new Moment(localNs, aheadNs.or(() -> presentAheadNs));

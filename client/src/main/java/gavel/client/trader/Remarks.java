@@ -15,8 +15,17 @@ import java.util.Set;
  * @param withdrawals one for each bid whose latest change from this folder is a withdrawal
  * @param replaced the bids that a replacement put out, which the result calls withdrawn too
  * @param heldBack the bids that are not sent, since another copy of the folder may have placed them
+ * @param unaffirmed the bids whose amount was asked for again, if that is not confirmed
  */
-public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<Digest> heldBack, List<Retry> retries) {
+public record Remarks(
+        List<Withdrawal> withdrawals,
+        List<Digest> replaced,
+        List<Digest> heldBack,
+        List<Retry> retries,
+        List<Unaffirmed> unaffirmed) {
+    /** A bid, and why the request for its amount has not been taken so far. */
+    public record Unaffirmed(Digest slot, Optional<Reason> objection) {}
+
     /** A replacement that was sealed anew and left out, with an earlier try of it that counts or may count. */
     public record Retry(Digest slot, Digest earlier) {}
 
@@ -39,7 +48,8 @@ public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<
 
     /** Hold the lock. */
     static Remarks of(BidStore store) {
-        Remarks all = new Remarks(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Remarks all = new Remarks(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (Family family : store.families().all()) {
             List<Sealed> members = family.members();
             Optional<Sealed> last = members.reversed().stream()
@@ -50,6 +60,10 @@ public record Remarks(List<Withdrawal> withdrawals, List<Digest> replaced, List<
                     .ifPresent(change -> all.retries.add(new Retry(
                             change.slot(),
                             store.affirmed(family.bestTry(change)).slot())));
+            last.filter(change -> store.isAffirmation(change)
+                            && (store.receipt(change).isEmpty() || store.isUnchecked(change)))
+                    .ifPresent(change -> all.unaffirmed.add(
+                            new Unaffirmed(store.affirmed(change).slot(), store.objection(change))));
             last.filter(Sealed::isWithdrawal)
                     .map(family::bestTry)
                     .ifPresent(withdrawal -> all.withdrawals.add(new Withdrawal(

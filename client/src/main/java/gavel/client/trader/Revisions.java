@@ -4,6 +4,7 @@ import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Sealing.Step;
+import gavel.protocol.Money;
 import gavel.protocol.bid.Change;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,8 @@ record Revisions(BidStore store) {
         List<Step> steps = new ArrayList<>();
         // Replacements arrive in any order, so one that lowers its deposit cannot pay for one that raises it.
         List<Long> raisesCents = new ArrayList<>();
+        // Rises that the folder counts as held, and that are checked only now.
+        long uncheckedCents = 0;
         for (int i = 0; i < bids.size(); i++) {
             Family family = store.families().of(bids.get(i).bid());
             Repricing repricing = repricings.get(i);
@@ -83,10 +86,16 @@ record Revisions(BidStore store) {
                         new Sealing.Affirmation(meant, next(family, bids.get(i).given())));
                 raisesCents.add(Math.max(0, meant.deposit().cents() - family.heldCents()));
             } else {
+                Optional<Money> unseen = family.unseenDeposit(last);
+                long heldCents = unseen.map(Money::cents).orElse(family.heldCents());
+                uncheckedCents += family.heldCents() - heldCents;
                 Wish wish = new Wish(
                         old.wish().lot(),
                         repricing.amount(),
-                        repricing.deposit().or(old.wish()::deposit),
+                        repricing
+                                .deposit()
+                                .or(() -> unseen.filter(deposit -> deposit.compareTo(repricing.amount()) > 0))
+                                .or(old.wish()::deposit),
                         family.latestOwnBid().orElse(old).wish().reference(),
                         repricing.bid().row());
                 terms.check(
@@ -97,12 +106,12 @@ record Revisions(BidStore store) {
                                 mistakes)
                         .ifPresent(bid -> {
                             steps.add(bid);
-                            raisesCents.add(Math.max(0, bid.deposit().cents() - family.heldCents()));
+                            raisesCents.add(Math.max(0, bid.deposit().cents() - heldCents));
                         });
             }
         }
         if (raisesCents.stream().anyMatch(cents -> cents > 0)) {
-            Terms.checkFunds(raisesCents, freeCents.orElseThrow(FundsNeeded::new), mistakes);
+            Terms.checkFunds(raisesCents, freeCents.orElseThrow(FundsNeeded::new) + uncheckedCents, mistakes);
         }
         Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
         return steps;
@@ -181,7 +190,7 @@ record Revisions(BidStore store) {
     /** The last of these changes of another copy's that got its receipt after that moment, and may have been given after it. */
     Optional<Sealed> lastAfter(List<Sealed> others, Moment given) {
         return others.reversed().stream()
-                .filter(other -> !isDatedBefore(other, given)
+                .filter(other -> !given.isAfterDateOf(other)
                         && store.receipt(other)
                                 .filter(receipt -> receipt.rank().stampNs() > given.clusterNs())
                                 .isPresent())
@@ -190,7 +199,7 @@ record Revisions(BidStore store) {
 
     /** Whether only its receipt, which it lacks so far, can show that it was not given after that moment. */
     boolean isUndated(Sealed other, Moment given) {
-        return store.isDoubtful(other) && !isDatedBefore(other, given);
+        return store.isDoubtful(other) && !given.isAfterDateOf(other);
     }
 
     /** Whether it is unconfirmed, and another copy has made a change that may be later, whatever their revisions. */
@@ -200,12 +209,7 @@ record Revisions(BidStore store) {
                 && !store.isFound(change)
                 && store.families().of(change).foundSince(change).stream()
                         .anyMatch(other ->
-                                !isDatedBefore(other, given) && !(other.isWithdrawal() && change.isWithdrawal()));
-    }
-
-    /** A count says nothing of the time. */
-    private static boolean isDatedBefore(Sealed other, Moment given) {
-        return Change.isDate(other.revision()) && other.revision() < given.revision();
+                                !given.isAfterDateOf(other) && !(other.isWithdrawal() && change.isWithdrawal()));
     }
 
     /**
@@ -241,6 +245,26 @@ record Revisions(BidStore store) {
         Family family = store.families().of(change);
         return !family.isFollowedHere(change)
                 && (!family.prevails(change) || family.sidelines().stream().anyMatch(entry -> !isWithdrawal(entry)));
+    }
+
+    /** Whether it overrides all else as it is, and waits only for a check of the funds. */
+    boolean lacksOnlyFunds(Sealed change) {
+        Family family = store.families().of(change);
+        return family.overridesAll(change) && family.unseenDeposit(change).isPresent();
+    }
+
+    /** What asks for this stored replacement again. If it only kept the deposit that its folder knew, it names none. */
+    Repricing again(Sealed change) {
+        boolean kept = lacksOnlyFunds(change)
+                && store.families()
+                        .of(change)
+                        .ownBids()
+                        .anyMatch(other ->
+                                !other.equals(change) && other.deposit().equals(change.deposit()));
+        return new Repricing(
+                BidName.of(change.slot().toString()),
+                change.wish().amount(),
+                Optional.of(change.deposit()).filter(_ -> !kept));
     }
 
     /** Whether replacing this bid would bring it back after another copy withdrew it, beside one that stands on its lot. */
