@@ -21,6 +21,8 @@ public final class NetworkedHost extends VirtualHost {
     private final BiConsumer<Peer, Message> network;
     private int slowdown = 1;
     private boolean full;
+    private boolean hung;
+    private boolean stalled;
     private boolean crashed;
 
     public NetworkedHost(
@@ -56,6 +58,17 @@ public final class NetworkedHost extends VirtualHost {
         return full ? 0 : workers();
     }
 
+    /** No sync ends from now on, and after a while the store says so. */
+    public void hangDisk(Duration untilItShows) {
+        hung = true;
+        after(untilItShows, () -> stalled = true);
+    }
+
+    @Override
+    public boolean isStalled() {
+        return stalled;
+    }
+
     public void crash() {
         crashed = true;
     }
@@ -82,7 +95,9 @@ public final class NetworkedHost extends VirtualHost {
 
     @Override
     public void afterSync(Runnable action) {
-        after(Duration.ofMillis(1), action);
+        if (!hung) {
+            after(Duration.ofMillis(1), action);
+        }
     }
 
     @Override

@@ -170,7 +170,9 @@ final class Admission {
         if (receipts.isCutOff()) {
             return Optional.of(Reason.NO_QUORUM);
         }
-        return receipts.isStalled() || proposer.roomLeft() <= 0 ? Optional.of(Reason.BUSY) : Optional.empty();
+        return receipts.isStalled() || self.store().isStalled() || proposer.roomLeft() <= 0
+                ? Optional.of(Reason.BUSY)
+                : Optional.empty();
     }
 
     private Reason whyOver() {

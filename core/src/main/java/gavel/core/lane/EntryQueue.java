@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Clients' entries on their way to a batch. They wait for the check of their signatures and proofs, and then for a tick.
@@ -53,6 +55,7 @@ final class EntryQueue {
     private final RoundRobin<Suspects.Source, Arrival> unchecked = new RoundRobin<>();
     private final RoundRobin<Suspects.Source, Sound> checked = new RoundRobin<>();
     private int jobs;
+    private long tickedNs;
 
     /** @param onChecked runs after each job */
     EntryQueue(Self self, Digest auction, Suspects suspects, Runnable onChecked) {
@@ -60,6 +63,7 @@ final class EntryQueue {
         this.scrutiny = new Scrutiny(self.cluster().key(), auction, self.shard());
         this.suspects = suspects;
         this.onChecked = onChecked;
+        this.tickedNs = host.monotonicNs();
     }
 
     void add(Arrival arrival) {
@@ -101,6 +105,7 @@ final class EntryQueue {
      * thread has nothing else to do while the tick syncs, and a worker would often end too late for it.
      */
     void checkForTick() {
+        tickedNs = host.monotonicNs();
         if (!unchecked.isEmpty() && isShortOf(2)) {
             judge(take(fewestInAJob())).forEach(this::sort);
         }
@@ -108,6 +113,18 @@ final class EntryQueue {
 
     boolean isEmpty() {
         return unchecked.isEmpty() && checked.isEmpty();
+    }
+
+    /** A tick refuses what has waited too long. This does so when there is none, as while a sync does not end. */
+    void expireWithoutTicks() {
+        if (!isEmpty() && host.monotonicNs() - tickedNs > LONGEST_WAIT_IF_CHECKED_NS) {
+            Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > LONGEST_WAIT_IF_CHECKED_NS;
+            Stream.concat(
+                            checked.removeWhile(sound -> isLate.test(sound.arrival())).stream()
+                                    .map(Sound::arrival),
+                            unchecked.removeWhile(isLate).stream())
+                    .forEach(arrival -> arrival.seat().refuse(Reason.BUSY));
+        }
     }
 
     Optional<Sound> poll() {

@@ -224,6 +224,7 @@ public final class Lanes {
             askForVotes(owner.proposer());
             allotment.closesIn(auction.get().listing().closeNs() - self.host().wallNs());
             owner.admission().advance();
+            owner.admission().queue().expireWithoutTicks();
         }
         if (!replica.isCut() && ++rounds % ROUNDS_PER_SWEEP == 0) {
             stalled.sweep();

@@ -1,9 +1,12 @@
 package gavel.core.lane;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** A queue that serves its senders in turn, one item each, so that a burst waits behind nobody but its own. */
 public final class RoundRobin<K, T> {
@@ -35,6 +38,20 @@ public final class RoundRobin<K, T> {
         }
         size--;
         return item;
+    }
+
+    /** Takes out each sender's first items, for as long as they meet the condition. */
+    public List<T> removeWhile(Predicate<T> condition) {
+        List<T> removed = new ArrayList<>();
+        for (Line<K, T> line : turns) {
+            while (!line.items().isEmpty() && condition.test(line.items().element())) {
+                removed.add(line.items().remove());
+            }
+        }
+        turns.removeIf(line -> line.items().isEmpty());
+        lines.values().removeIf(line -> line.items().isEmpty());
+        size -= removed.size();
+        return removed;
     }
 
     public int size() {
