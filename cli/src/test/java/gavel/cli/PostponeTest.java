@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Postponing an auction, and bidding again. */
 class PostponeTest extends Market {
@@ -49,6 +50,29 @@ class PostponeTest extends Market {
         }
         assertThat(json("bid list").findValuesAsText("amount")).containsExactly("40.00", "35.00");
         assertThat(ok("auction list")).containsOnlyOnce("cancelled: Gale");
+    }
+
+    @Test
+    void anIdInPlaceOfTheNameCancelsNothing() throws IOException {
+        enrol("squall");
+        Path lots = file("lots", LOTS);
+        String id = json("exchange list %s --name squall --close +1h", lots)
+                .path("auction")
+                .asText();
+        assertThat(refused("exchange postpone %s --name %s --close +2h --reason Squall", lots, id))
+                .contains("give --name squall");
+        assertThat(ok("exchange cancel squall --reason Done")).contains("Cancelled squall");
+    }
+
+    @Test
+    void saltsThatCannotBeReadDoNotLeaveItCancelled(@TempDir Path shared) throws IOException {
+        open("drizzle");
+        Path lots = Files.writeString(shared.resolve("lots.csv"), LOTS);
+        // Unlike a lack of permission, a link to itself stops root too.
+        Files.createSymbolicLink(shared.resolve(".gavel-salts"), Path.of(".gavel-salts"));
+        assertThat(ok("exchange postpone %s --name drizzle --close +3h --reason Drizzle", lots))
+                .contains("Listed drizzle");
+        ok("exchange cancel drizzle --reason Done");
     }
 
     @Test

@@ -7,7 +7,6 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.DurableFiles;
-import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -35,12 +34,12 @@ final class ReserveSealing {
 
     private ReserveSealing() {}
 
+    /** One that cannot be read is never written over. Without it a repeat is refused, and does no harm. */
     private static Optional<byte[]> keptSalt(Path folder, Digest auction) {
-        Path file = folder.resolve(auction.toString());
         try {
-            return Presence.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            return Optional.of(Files.readAllBytes(folder.resolve(auction.toString())));
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 
@@ -52,7 +51,8 @@ final class ReserveSealing {
                 DurableFiles.createSecret(folder.resolve(auction.toString()), salt);
                 return salt;
             } catch (UncheckedIOException _) {
-                // Another command was quicker, or the folder is read-only. That must not keep the lots off the market.
+                // Another command was quicker, or the folder is not this user's to write. That must not keep the lots
+                // off the market.
                 return keptSalt(folder, auction).orElse(UNKEPT_SALT);
             }
         });

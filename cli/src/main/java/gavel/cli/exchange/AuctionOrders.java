@@ -189,6 +189,10 @@ final class AuctionOrders {
         void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {
             List<AuctionInfo> all = Futures.await(client.reader().auctions());
             AuctionInfo old = Futures.await(client.reader().auction(listing.name()));
+            if (!old.name().equals(listing.name())) {
+                throw new IllegalArgumentException("nothing was changed: that is an id, so give --name %s --id %s"
+                        .formatted(old.name(), old.id()));
+            }
             Digest id = listing.id(client.cluster());
             if (all.stream()
                     .anyMatch(auction -> auction.hasEnded() && auction.id().equals(id))) {
