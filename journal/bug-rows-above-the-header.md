@@ -13,3 +13,6 @@
 **Cost.** A title such as `Year;2027` now needs an empty row after it. `bid withdraw --file` reads its file after it has found the auction. A program that reads with `BidName.FILE` knows no lots, and must use `BidName.file` to get the check.
 
 **Tests.** `TypedTextTest.rowsThatASortHasPutAboveTheHeaderAreRefused` and the case after it, `ShownCellsTest.aRowAboveTheHeaderIsRefused` and `ChangesFromFileTest.aFileWithAMistakeChangesNothing`.
+
+**A row with a fault of its own was still dropped,** as the next tester showed with `ABB;50.000`, since it did not read. Now the required columns are enough, and so is a figure, an error or an uncalculated
+formula in the place of the amount. A line with a date, a word or nothing there is what titles look like, and is passed over. `TypedTextTest.soAreThoseWithAFaultOfTheirOwn` covers it.

@@ -31,3 +31,5 @@ Further groups of three digits now count as the second sign, if the last has cen
 **So were other spellings,** which a model found by trying them: `€1,250,500`, `€ 12,50`, `1,250.-`, `1 250,50` and `1,250,500 eur` were read as their first cell.
 A euro sign before only the first cell, a dash for the cents and a space between thousands are now signs too, and the word may be in any case. A sound `€12,50` in two cells is refused until it is `€12.00,50`.
 A bare `1,250,500` in a full row still cannot be told from three numbers.
+
+**A unit or a word hid it,** as an independent model tester showed: `1,200.00€/MWh` and `1,200.00 net` were read as 1.00 with a note. Both are now refused, and with them a sound 1 whose note is `200.00 net`.

@@ -11,3 +11,6 @@
 **Cost.** The scan of a workbook now reads its texts. `50 100` with a single space is still 50,100.00, as the manual says.
 
 **Tests.** `TypedTextTest.twoAmountsInACellAreNotJoined` and `ShownCellsTest.anAmountInPiecesIsRefusedWhereverItsTextIsStored`.
+
+**A strike in the cell's own font was missed,** as the next tester showed: a first piece needs no format of its own. Two pieces that meet between digits are now refused whatever their fonts.
+So is an amount of which only some digits are bold.

@@ -16,13 +16,15 @@ import java.util.stream.Stream;
  * scripts that quote nothing, so a cell may be left out or split in two. A line with two readings is refused.
  */
 final class Alignment {
-    private static final String EURO = "(?i:€|euros?|eur)";
+    private static final String EURO = "(?i:(?:€|euros?|eur)(?: ?/ ?\\p{L}+){0,2})";
 
     /** After a point, as digits or as a dash. */
     private static final String CENTS = "\\.([0-9]+|[-–—]{1,2})";
 
+    /** After thousands and cents there may be a word, such as "net". */
     private static final Pattern SPLIT_AMOUNT = Pattern.compile(
-            "%1$s? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(%2$s)?) ?%1$s?".formatted(EURO, CENTS));
+            "%1$s? ?\\+?([0-9][0-9. '’]*,[0-9]{1,2}|[1-9][0-9]{0,2},[0-9]{3}(%2$s( ?%1$s)?( ?\\p{L}+)?)?) ?%1$s?"
+                    .formatted(EURO, CENTS));
 
     /** Two whole numbers are also what the most ordinary row holds. These are odd as two, and usual as one. */
     private static final Pattern LIKELY_ONE_AMOUNT = Pattern.compile(String.join(

@@ -67,5 +67,14 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
         static Cell of(String text) {
             return new Cell(Texts.hasGapBetweenDigits(text) ? Kind.PIECES : Kind.TEXT, Texts.clean(text));
         }
+
+        /** True of faulty ones too. */
+        boolean isMeantAsAmount() {
+            return switch (kind) {
+                case NUMBER, ERROR, UNCALCULATED -> true;
+                case TEXT, PIECES -> Decimals.resembles(text);
+                case DATE, MERGED, PHONETIC -> false;
+            };
+        }
     }
 }

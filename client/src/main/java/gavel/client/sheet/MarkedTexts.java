@@ -15,6 +15,7 @@ final class MarkedTexts implements Parts.Reader {
     private String textsPart = "";
     private boolean inPieceFormat;
     private boolean isMarked;
+    private boolean endsInDigit;
 
     /** For after the scan. */
     boolean has(String joined) {
@@ -38,10 +39,20 @@ final class MarkedTexts implements Parts.Reader {
                 isMarked |= inPieceFormat && !List.of("0", "false", "baseline").contains(attribute(xml, "val"));
             case "t" -> {
                 inPieceFormat = false;
-                text.append(xml.getElementText());
+                append(xml.getElementText());
             }
             default -> {}
         }
+    }
+
+    /** A piece may take its marks from the cell's font, so two that meet between digits count as marked. */
+    private void append(String piece) {
+        String shown = Texts.visible(piece);
+        if (!shown.isEmpty()) {
+            isMarked |= endsInDigit && Character.isDigit(shown.charAt(0));
+            endsInDigit = Character.isDigit(shown.charAt(shown.length() - 1));
+        }
+        text.append(piece);
     }
 
     private void endText() {
@@ -50,5 +61,6 @@ final class MarkedTexts implements Parts.Reader {
         }
         text.setLength(0);
         isMarked = false;
+        endsInDigit = false;
     }
 }

@@ -88,6 +88,19 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
             }
         }
 
+        /** Whether a line above the header is no title but a row, which may have a mistake of its own. */
+        private boolean isStrayRow(Grid.Line line, Map<String, Integer> columns) {
+            Map<String, Integer> needed = new HashMap<>(columns);
+            needed.keySet().retainAll(required);
+            return Stream.of(new Row(line, columns), new Row(line, needed))
+                            .anyMatch(row -> reads(row) && !isTitle.test(read.apply(row)))
+                    || required.stream()
+                            .skip(1)
+                            .map(columns::get)
+                            .map(line::cell)
+                            .anyMatch(Grid.Cell::isMeantAsAmount);
+        }
+
         private boolean has(String column) {
             return required.contains(column) || optional.contains(column);
         }
@@ -133,10 +146,8 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         List<Grid.Line> head = head(header);
         alignment.ifPresent(text -> head.forEach(text::checkHead));
         adjoiningHeader(head).stream()
-                .map(line -> new Row(line, columns))
-                .filter(row -> layout.reads(row)
-                        && !layout.isTitle().test(layout.read().apply(row)))
-                .forEach(row -> mistakes.add("row " + row.number()
+                .filter(line -> layout.isStrayRow(line, columns))
+                .forEach(line -> mistakes.add("row " + line.number()
                         + ": it is above the header: move it below or, if it is a title, put an empty row after it"));
         Totals totals = new Totals();
         String subject = layout.required().getFirst();

@@ -127,6 +127,7 @@ class ShownCellsTest {
     @ValueSource(
             strings = {
                 "<t>50\n100</t>",
+                "<r><t>50</t></r><r><rPr><sz val=\"11\"/></rPr><t xml:space=\"preserve\"> 100</t></r>",
                 "<r><rPr><strike/></rPr><t>120</t></r><r><t xml:space=\"preserve\"> 150</t></r>",
                 "<r><t>120</t></r><r><rPr><vertAlign val=\"superscript\"/></rPr><t>1</t></r>"
             })
@@ -148,9 +149,10 @@ class ShownCellsTest {
                 .containsExactly("CO2 12.50");
     }
 
-    @Test
-    void aRowAboveTheHeaderIsRefused() throws IOException {
-        byte[] file = rawWorkbook("", "", texts("a") + ONE, HEADER, texts("m") + ONE);
+    @ParameterizedTest
+    @ValueSource(strings = {ONE, "<c><v>1.005</v></c>", "<c><f>B3*2</f></c>", "<c t=\"e\"><v>#N/A</v></c>"})
+    void aRowAboveTheHeaderIsRefused(String amount) throws IOException {
+        byte[] file = rawWorkbook("", "", texts("a") + amount, HEADER, texts("m") + ONE);
         assertThatThrownBy(() -> read(file)).hasMessageContaining("row 1: it is above the header");
     }
 

@@ -152,14 +152,36 @@ class TypedTextTest {
                 .hasMessageContainingAll("row 3: it is above the header", "row 5: it is above the header");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a;50.000", "a;500 Euro", "a;-5", "a;€ 1.005", "a;#N", ";98", "a;120;2.000"})
+    void soAreThoseWithAFaultOfTheirOwn(String row) {
+        assertThatThrownBy(() -> read(row + "/lot;amount;deposit/m;4;"))
+                .hasMessageContaining("row 1: it is above the header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-03-01", "01.03.2027", "1.3.27", "1 March", "March 2027", "11:00", "#12", "EUR"})
+    void aTitleMayHaveADateOrAWordAboveTheAmounts(String cell) {
+        assertThat(read("Bids;" + cell + "/lot;amount/a;98")).isEqualTo("a 98.00 -");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,200.00€/MWh", "1,200.00 net", "12,50 EUR/MWh"})
+    void aUnitOrAWordDoesNotHideASplitAmount(String amount) {
+        byte[] file = ("lot,amount,note\na," + amount).getBytes(UTF_8);
+        assertThatThrownBy(() -> Wish.FILE.read("bids", file)).hasMessageContaining("may be one amount or two");
+    }
+
     @Test
     void aboveAFileOfWithdrawalsOnlyALotIsRefused() {
         Sheet.Layout<BidName> layout = BidName.file(List.of("east", "north")::contains);
         assertThat(layout.read("gone", "Withdrawals\nlot\nnorth".getBytes(UTF_8))
                         .rows())
                 .hasSize(1);
-        assertThatThrownBy(() -> layout.read("gone", "east\nlot\nnorth".getBytes(UTF_8)))
-                .hasMessageContaining("row 1: it is above the header");
+        for (String file : List.of("east\nlot\nnorth", "east;no slot\nlot;slot\nnorth;")) {
+            assertThatThrownBy(() -> layout.read("gone", file.getBytes(UTF_8)))
+                    .hasMessageContaining("row 1: it is above the header");
+        }
     }
 
     @ParameterizedTest
