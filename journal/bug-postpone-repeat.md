@@ -29,3 +29,13 @@ any earlier postponement of that name.
 **Tests.** `PostponeTest`: `theRepeatOfOneThatFollowedACancellationLeavesTheNewAuctionAloneFromAnyFolder` and `aRepeatAfterFurtherOrdersNeitherCancelsNorRevives`.
 The last step of `aRepeatWithACloseFromNowLeavesTheNewAuctionAlone` expected the revival itself. It now expects a refusal, and that a correction of the reserves
 that was cut short still finishes. The scripts `ledger-postpone-repeat-cancels-bids` and `log-postpone-repeat-after-later-order` pass unchanged.
+
+## One that had failed hit a later auction of the same name
+
+An independent model tester of the operator's tools postponed in a full outage, and was told to repeat the command. The auction was held, and the next was listed under its name. The repeat cancelled that one with its bid.
+Only a postponement that had listed something was looked for, whereas `cancel` already looked for any earlier meaning.
+
+`postpone` now needs `--id` if an earlier auction of the name was held, or was cancelled for this reason and followed by a listing that was not that postponement's.
+`oneThatCameTooLateLeavesTheNextAuctionOfThatNameAlone` and the case after it show both.
+
+**Cost.** An exchange that uses a name again must give the id to postpone, as it had to for `cancel`.

@@ -92,6 +92,40 @@ class PostponeTest extends Market {
     }
 
     @Test
+    void oneThatCameTooLateLeavesTheNextAuctionOfThatNameAlone() throws IOException {
+        close = "+3s";
+        open("hourly");
+        ok("auction results --wait");
+        ok("exchange settlement");
+        assertTheNextNeedsItsId();
+    }
+
+    @Test
+    void soDoesOneThatOnlyCancelled() throws IOException {
+        open("haze");
+        ok("exchange cancel haze --reason Outage");
+        assertTheNextNeedsItsId();
+    }
+
+    private void assertTheNextNeedsItsId() throws IOException {
+        String id = json("exchange list %s --name %s --close +1h", file("next", "lot,reserve\neast,9\n"), name)
+                .path("auction")
+                .asText();
+        String postpone = "exchange postpone %s --name " + name + " --close %s --reason Outage";
+        Files.createDirectory(folder.resolve(name + "-standby"));
+        for (Path lots : List.of(file("lots", LOTS), file(name + "-standby/lots", LOTS))) {
+            for (Object later : List.of("+2h", Instant.now().plusSeconds(7200))) {
+                assertThat(refused(postpone, lots, later)).contains("could be a repeat", "--id " + id);
+            }
+        }
+        assertThat(auction().hasEnded()).isFalse();
+        String made = json(postpone + " --id " + id, file("lots", LOTS), "+2h")
+                .path("auction")
+                .asText();
+        ok("exchange cancel %s --reason Done", made);
+    }
+
+    @Test
     void aRepeatWithACloseFromNowLeavesTheNewAuctionAlone() throws IOException {
         open("snow");
         Path lots = file("lots", LOTS);

@@ -182,7 +182,8 @@ final class AuctionOrders {
         @Option(
                 names = "--id",
                 paramLabel = "ID",
-                description = "The id of the auction to postpone. It is needed if its name was used before a handover.")
+                description =
+                        "The id of the auction to postpone. It is needed if the command could be for an earlier one.")
         private @Nullable String meant;
 
         @Override
@@ -199,7 +200,7 @@ final class AuctionOrders {
                 throw refusal(client, "these lots were listed with this close before: choose another close");
             }
             if (!old.id().equals(id)) {
-                refuseUnlessMeant(client, old);
+                refuseUnlessMeant(client, all, old, listing);
                 if (fromNow) {
                     refuseARepeat(client, listing, reserves);
                 }
@@ -235,15 +236,20 @@ final class AuctionOrders {
                     .toList();
         }
 
-        private void refuseUnlessMeant(Client client, AuctionInfo old) {
+        private void refuseUnlessMeant(Client client, List<AuctionInfo> all, AuctionInfo old, Listing listing) {
             String advice = "To postpone the %s whose close is set for %s, give --id %s"
                     .formatted(old.name(), Words.time(old.closeNs()), old.id());
-            if (meant == null && isInherited(client, old.name())) {
-                throw new IllegalArgumentException(
-                        "nothing was changed: this command could be a repeat of one from before the handover. "
-                                + advice);
-            }
-            if (meant != null && !meant.equals(old.id().toString())) {
+            if (meant == null) {
+                earlierMeaning(client, all, listing)
+                        .map(first -> "for the %s whose close was set for %s"
+                                .formatted(first.name(), Words.time(first.closeNs())))
+                        .or(() -> Optional.of("from before the handover").filter(_ -> isInherited(client, old.name())))
+                        .ifPresent(which -> {
+                            throw new IllegalArgumentException(
+                                    "nothing was changed: this command could be a repeat of one %s. %s"
+                                            .formatted(which, advice));
+                        });
+            } else if (!meant.equals(old.id().toString())) {
                 throw refusal(
                         client,
                         "nothing was changed: that id is not the latest auction of this name, so this command may have"
@@ -251,11 +257,39 @@ final class AuctionOrders {
             }
         }
 
-        /** Not a success: whoever does mean a second postponement must not think that it happened. */
-        private void refuseARepeat(Client client, Listing listing, List<Money> reserves) {
-            List<AuctionInfo> namesakes = Futures.await(client.reader().auctions()).stream()
+        /** An earlier auction that this command may have failed to postpone: it was held, or was only cancelled. */
+        private Optional<AuctionInfo> earlierMeaning(Client client, List<AuctionInfo> all, Listing listing) {
+            List<AuctionInfo> namesakes = namesakes(all, listing);
+            for (int at = namesakes.size() - 1; at > 0; at--) {
+                AuctionInfo before = namesakes.get(at - 1);
+                AuctionInfo next = namesakes.get(at);
+                if (before.reason().isEmpty()
+                        || (before.reason().equals(reason())
+                                && !notes().of(next.id())
+                                        .map(note -> note.reason().equals(reason()))
+                                        .orElseGet(() -> hasLots(client, next, listing)))) {
+                    return Optional.of(before);
+                }
+            }
+            return Optional.empty();
+        }
+
+        private static List<AuctionInfo> namesakes(List<AuctionInfo> all, Listing listing) {
+            return all.stream()
                     .filter(auction -> auction.name().equals(listing.name()))
                     .toList();
+        }
+
+        private static boolean hasLots(Client client, AuctionInfo auction, Listing listing) {
+            return new Listing(listing.name(), auction.closeNs(), listing.lots())
+                    .id(client.cluster())
+                    .equals(auction.id());
+        }
+
+        /** Not a success: whoever does mean a second postponement must not think that it happened. */
+        private void refuseARepeat(Client client, Listing listing, List<Money> reserves) {
+            List<AuctionInfo> namesakes =
+                    namesakes(Futures.await(client.reader().auctions()), listing);
             for (int at = namesakes.size() - 1; at > 0; at--) {
                 if (mayHaveListed(client, namesakes.get(at - 1), namesakes.get(at), listing, reserves)) {
                     AuctionInfo latest = namesakes.getLast();
@@ -279,8 +313,7 @@ final class AuctionOrders {
          */
         private boolean mayHaveListed(
                 Client client, AuctionInfo before, AuctionInfo made, Listing listing, List<Money> reserves) {
-            Listing sameLots = new Listing(listing.name(), made.closeNs(), listing.lots());
-            if (before.reason().isEmpty() || !sameLots.id(client.cluster()).equals(made.id())) {
+            if (before.reason().isEmpty() || !hasLots(client, made, listing)) {
                 return false;
             }
             ListingNotes notes = notes();
