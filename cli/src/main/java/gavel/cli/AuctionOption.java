@@ -28,6 +28,11 @@ public final class AuctionOption {
 
     private @Nullable List<AuctionInfo> listed;
 
+    /** The name or id as it was given. */
+    public Optional<String> word() {
+        return Optional.ofNullable(name);
+    }
+
     /** The open one. */
     public AuctionInfo open(Client client) {
         return name != null ? named(client, name) : onlyOpen(all(client));

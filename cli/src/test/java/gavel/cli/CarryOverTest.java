@@ -37,6 +37,26 @@ class CarryOverTest extends Market {
     }
 
     @Test
+    void soIsAWithdrawalThatWasGivenWhileNoValidatorAnswered() throws IOException {
+        bidOnTwo("dark");
+        assertThat(weather.withoutValidators(() -> run("bid withdraw east")).exit())
+                .isEqualTo(Exit.UNAVAILABLE.code());
+        postpone(THREE);
+        assertThat(ok("bid again")).contains("north").doesNotContain("east");
+        assertThat(weather.withoutValidators(() -> run("bid replace north 90")).err())
+                .contains("nothing was stored");
+        assertThat(weather.withoutValidators(() -> run("bid withdraw south")).err())
+                .contains("nothing was stored");
+        Path north = file("north", "lot\nnorth\n");
+        assertThat(weather.withoutValidators(() -> run("bid withdraw --file %s", north))
+                        .err())
+                .contains("stored in the folder");
+        postpone(THREE);
+        run("bid again");
+        assertThat(json("bid list")).isEmpty();
+    }
+
+    @Test
     void anOldCopyDoesNotSkipAListingInWhichOnlyTheOtherBid() throws IOException {
         bidOnTwo("skipped");
         postpone(THREE);
@@ -101,6 +121,24 @@ class CarryOverTest extends Market {
         ok("bid withdraw north");
         postpone(LOTS);
         assertThat(refused("bid place north 190 --account %s", old)).contains("another copy withdrew or replaced");
+    }
+
+    @Test
+    void norFromOneThatTookItBackWithoutKnowingItsAmount() throws IOException {
+        enrol("blind");
+        ok("exchange list %s --name blind --close +1h", file("lots", THREE));
+        Path old = copy();
+        bids = file(name, "lot,amount\nnorth,190\neast,180\nsouth,70\n");
+        ok("bid send %s", bids);
+        ok("bid replace north 90 --account %s", old);
+        ok("bid withdraw east --account %s", old);
+        postpone(THREE);
+        assertThat(refused("bid send %s --account %s", bids, old))
+                .contains("on north", "on east")
+                .doesNotContain("on south");
+        run("bid again --account %s", old);
+        assertThat(json("bid list --account %s", old).findValuesAsText("amount"))
+                .containsExactly("90.00");
     }
 
     @Test

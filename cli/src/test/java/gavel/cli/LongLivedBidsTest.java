@@ -38,6 +38,62 @@ class LongLivedBidsTest extends Market {
         checkEnd("exchange cancel gone --reason Storm", "excluded", "gone was cancelled: Storm");
     }
 
+    @Test
+    void noAnswerCallsABidAcknowledgedOnceAnEntryHasMetTheCancellation() throws Exception {
+        open("void");
+        ok("bid place north 200");
+        ok("bid place south 190 --deposit 500");
+        ok("bid replace south 200");
+        OwnBid.State first = withBids(copy(), one -> {
+            OwnBid.State repeated = withBids(other -> {
+                assertThat(one.plan(WISHES, false)).isEqualTo(other.plan(WISHES, false));
+                ok("exchange cancel void --reason Storm");
+                return other.replace("south", new Money(20_000), Optional.empty(), false)
+                        .state();
+            });
+            assertThat(repeated).isEqualTo(OwnBid.State.EXCLUDED);
+            return one.replace("north", new Money(20_000), Optional.empty(), false)
+                    .state();
+        });
+        assertThat(first).isEqualTo(OwnBid.State.EXCLUDED);
+    }
+
+    @Test
+    void anUnchangedAmountThatTheCloseRefusedIsNoSuccess() throws Exception {
+        open("after");
+        ok("bid place north 200");
+        Ran ran = weather.asIfClosed(() -> run("bid replace north 200"));
+        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(ran.out()).contains("acknowledged", "change refused: the auction has closed");
+        ok("exchange cancel after --reason Done");
+    }
+
+    @Test
+    void itsOwnDepositsComeOnTopOfAnotherCopysInAnotherAuction() throws Exception {
+        open("shared");
+        ok("exchange list %s --name beside --close +1h", file("lots", LOTS));
+        ok("bid place south 200 --deposit 6000 --auction beside --account %s", copy());
+        withBids(bids -> {
+            bids.place(withDeposit("north", 3_000), false, Progress.NONE);
+            return assertThatThrownBy(() -> bids.place(withDeposit("south", 3_000), false, Progress.NONE))
+                    .hasMessageContaining("has 1000.00 free");
+        });
+        ok("exchange cancel shared --reason Done");
+        ok("exchange cancel beside --reason Done");
+    }
+
+    @Test
+    void butAnotherCopysDepositThatItThenFindsIsCountedOnce() throws Exception {
+        open("once");
+        ok("bid place south 200 --deposit 6000 --account %s", copy());
+        ok("bid place north 200 --deposit 4000 --force");
+        ok("exchange cancel once --reason Done");
+    }
+
+    private static List<Wish> withDeposit(String lot, int euros) {
+        return List.of(Wish.of(lot, new Money(20_000), Optional.of(new Money(100L * euros)), ""));
+    }
+
     /** The last minutes are when an answer was most worth reusing, and when a standby is most likely to take over. */
     @Test
     void aStandbyThatHasJustLookedDoesNotDoubleABidPlacedSince() throws Exception {

@@ -102,6 +102,12 @@ final class Weather implements SocketWatcher {
         return givingUp(List.of(ENTRIES, COMPARISONS), work);
     }
 
+    /** They answer no question about an auction, and take no entry. */
+    <T> T withoutValidators(Supplier<T> work) {
+        return givingUp(
+                List.of(ENTRIES, COMPARISONS), request -> request.address().startsWith("/v1/auctions"), work);
+    }
+
     /** They list the account's entries, and take none. */
     <T> T withoutReceipts(Supplier<T> work) {
         return givingUp(List.of(ENTRIES), work);
@@ -160,6 +166,10 @@ final class Weather implements SocketWatcher {
     }
 
     private <T> T givingUp(List<String> routes, Supplier<T> work) {
+        return givingUp(routes, _ -> false, work);
+    }
+
+    private <T> T givingUp(List<String> routes, Predicate<Incoming> alsoFails, Supplier<T> work) {
         Thread caller = Thread.currentThread();
         return failing(
                 request -> {
@@ -169,7 +179,7 @@ final class Weather implements SocketWatcher {
                             waiting.interrupt();
                         }
                     }
-                    return lost;
+                    return lost || alsoFails.test(request);
                 },
                 () -> {
                     setWaiting(caller);

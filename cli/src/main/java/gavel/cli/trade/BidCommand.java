@@ -55,10 +55,13 @@ public final class BidCommand {
                     + " pending"
                     + bid.describeObjection();
         }
-        return bid.describe()
-                + bid.changeRefusal()
-                        .map(reason -> ", change refused: " + reason.explanation())
-                        .orElse("");
+        return bid.describe() + changeRefusal(bid);
+    }
+
+    private static String changeRefusal(OwnBid bid) {
+        return bid.changeRefusal()
+                .map(reason -> ", change refused: " + reason.explanation())
+                .orElse("");
     }
 
     /** Such as "3 bids: 2 acknowledged, 1 withdrawn". */
@@ -73,7 +76,7 @@ public final class BidCommand {
     }
 
     static String line(OwnBid bid) {
-        return "%s on %s, deposit %s: %s%s%nslot %s"
+        return "%s on %s, deposit %s: %s%s%s%nslot %s"
                 .formatted(
                         bid.amount(),
                         bid.lot(),
@@ -83,6 +86,7 @@ public final class BidCommand {
                                 .filter(_ -> bid.state() == OwnBid.State.ACKNOWLEDGED)
                                 .map(rank -> " at " + Words.stamp(rank.stampNs()))
                                 .orElse(""),
+                        changeRefusal(bid),
                         bid.slot());
     }
 

@@ -6,8 +6,11 @@ import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Offline;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Trader;
@@ -19,6 +22,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -31,21 +35,26 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that change one bid, or those in a file. */
 abstract class Changing extends TraderAction {
+    private static final String NOT_STORED =
+            "nothing was stored or sent, so the bids are as they were, also after a postponement";
+
     /** A change whose words and file have been read. */
     interface Instruction extends BiFunction<AuctionInfo, Bids, Exit> {}
 
     @Parameters(index = "0", arity = "0..1", paramLabel = "BID", description = BidCommand.WHICH)
-    private @Nullable String bid;
+    @Nullable
+    String named;
 
     @Option(
             names = "--file",
             paramLabel = "FILE",
             description = "In place of BID: a CSV or xlsx file that names each bid by lot, and by reference or slot "
                     + "where a lot has several. If any row has a mistake, none is sent.")
-    private @Nullable Path file;
+    @Nullable
+    Path namesFile;
 
     @Mixin
-    private AuctionOption which;
+    AuctionOption which;
 
     @Mixin
     TableOptions table;
@@ -62,6 +71,9 @@ abstract class Changing extends TraderAction {
 
     abstract Instruction many(Path file);
 
+    /** Does what the folder alone can, and says what that was. */
+    abstract String withoutCluster(Trader trader);
+
     /** The state that each bid must be in for the command to have succeeded. */
     abstract OwnBid.State goal();
 
@@ -73,21 +85,39 @@ abstract class Changing extends TraderAction {
         return left.isEmpty() ? Exit.OK : Exit.FAILED;
     }
 
+    /** An unchanged amount is answered with its bid, which may stand though the instruction was refused. */
+    static OwnBid.State outcome(OwnBid answer) {
+        return answer.state() == OwnBid.State.ACKNOWLEDGED
+                        && answer.changeRefusal().isPresent()
+                ? OwnBid.State.REFUSED
+                : answer.state();
+    }
+
     @Override
     protected final Exit run(Client client, Trader trader) {
         // A change's revision goes by the validators' time, and it waits only briefly for that.
         var _ = client.clock().aheadNs();
         Supplier<AuctionInfo> meant = meanwhile(which, client, trader);
         Instruction instruction;
-        if (bid != null && file == null) {
-            instruction = one(bid);
-        } else if (bid == null && file != null) {
+        if (named != null && namesFile == null) {
+            instruction = one(named);
+        } else if (named == null && namesFile != null) {
             trader.warmUp();
-            instruction = many(file);
+            instruction = many(namesFile);
         } else {
             throw new Failure(Exit.BAD_INPUT, "give either a BID or --file");
         }
-        AuctionInfo auction = meant.get();
+        AuctionInfo auction;
+        try {
+            auction = meant.get();
+        } catch (ClusterException e) {
+            if (e.isRefusal()) {
+                throw e;
+            }
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    "%s. Give the command again: %s".formatted(withoutCluster(trader), e.getMessage()));
+        }
         Bids bids = trader.bids(auction);
         Exit exit = instruction.apply(auction, bids);
         BidCommand.lacking(bids).ifPresent(this::note);
@@ -103,7 +133,7 @@ abstract class Changing extends TraderAction {
         } else {
             printSent(auction, table, changed, List.of(changed), "");
         }
-        return exit(Stream.of(changed.state()));
+        return exit(Stream.of(outcome(changed)));
     }
 
     @Command(
@@ -133,6 +163,12 @@ abstract class Changing extends TraderAction {
             return OwnBid.State.ACKNOWLEDGED;
         }
 
+        /** An amount cannot be checked for slips without the listing. */
+        @Override
+        String withoutCluster(Trader trader) {
+            return NOT_STORED;
+        }
+
         @Override
         Instruction one(String bid) {
             Money to = Optional.ofNullable(amount)
@@ -154,7 +190,7 @@ abstract class Changing extends TraderAction {
                 }
                 String summary = "In " + auction.name() + ", at the new amounts, " + BidCommand.tally(replaced) + ".";
                 printSent(auction, table, replaced, replaced, summary);
-                return exit(replaced.stream().map(OwnBid::state));
+                return exit(replaced.stream().map(Changing::outcome));
             };
         }
     }
@@ -171,6 +207,21 @@ abstract class Changing extends TraderAction {
         @Override
         OwnBid.State goal() {
             return OwnBid.State.WITHDRAWN;
+        }
+
+        @Override
+        String withoutCluster(Trader trader) {
+            try {
+                Offline auction = new Offline(trader, which.word());
+                auction.withdraw(
+                        namesFile != null
+                                ? rows(BidName.file(auction::hasBidOn), namesFile)
+                                : List.of(BidName.of(Objects.requireNonNull(named))));
+                return "the withdrawal is stored in the folder and was not sent, so the bids may still win";
+            } catch (IllegalArgumentException e) {
+                return NOT_STORED + " ("
+                        + (e instanceof Mistakes all ? all.all().getFirst() : e.getMessage()) + ")";
+            }
         }
 
         @Override

@@ -9,14 +9,16 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.wire.Digest;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /**
  * What the cluster lets one account do in an open auction.
  *
  * @param endedAuctions those with bids in the folder that hold no deposits any more
- * @param heldByOthersWord what validators say is held, if that is more than the folder can account for, or else 0
+ * @param elsewhere present if validators say that more is held than the folder can account for
  */
 record Access(
         SigningKey key,
@@ -24,18 +26,32 @@ record Access(
         Money funds,
         AccountInfo account,
         Set<Digest> endedAuctions,
-        Money heldByOthersWord) {
+        Optional<Elsewhere> elsewhere) {
+    /**
+     * What other copies of the folder hold.
+     *
+     * @param totalCents with the folder's own deposits
+     * @param cents without them
+     * @param foundCents of the entries that the folder had found by then. Those found later may be part of {@code cents}
+     */
+    record Elsewhere(long totalCents, long cents, long foundCents) {
+        long heldCents(long ownNowCents, long foundNowCents) {
+            return Math.max(totalCents, ownNowCents + Math.max(0, cents - (foundNowCents - foundCents)));
+        }
+    }
+
     /** Throws, with the reason, if the account cannot bid. */
     static Access ask(Trader trader, AuctionStage stage, CompletableFuture<Terms> terms) {
         AuctionInfo auction = stage.lastHeard();
         // Read first, so that an auction which is listed and bid in meanwhile is not taken for an ended one.
         Set<Digest> ended = new HashSet<>(trader.folder().auctions());
         AccountInfo account = trader.account();
-        long ownCents = ownCents(trader, account);
+        long foundCents = sum(trader, account, trader::foundCents);
+        long ownCents = sum(trader, account, trader::heldCents);
         if (account.balance().held().cents() > ownCents) {
             // They may have yet to count a withdrawal.
             account = trader.countedAccount();
-            ownCents = Math.max(ownCents, ownCents(trader, account));
+            ownCents = Math.max(ownCents, sum(trader, account, trader::heldCents));
         }
         Balance balance = account.balance();
         account.admissions().forEach(unsettled -> ended.remove(unsettled.auction()));
@@ -52,17 +68,19 @@ record Access(
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(auction.name() + " takes the key " + admission.key()
                         + ", which is not in the account's folder"));
-        Money held = balance.held().cents() > ownCents ? balance.held() : Money.ZERO;
-        return new Access(key, Futures.await(terms), admission.funds(), account, ended, held);
+        long heldCents = balance.held().cents();
+        Optional<Elsewhere> elsewhere = Optional.of(new Elsewhere(heldCents, heldCents - ownCents, foundCents))
+                .filter(others -> others.cents() > 0);
+        return new Access(key, Futures.await(terms), admission.funds(), account, ended, elsewhere);
     }
 
-    private static long ownCents(Trader trader, AccountInfo account) {
+    private static long sum(Trader trader, AccountInfo account, ToLongFunction<Digest> centsIn) {
         return account.balance().held().cents() == 0
                 ? 0
                 : account.admissions().stream()
                         .map(AccountInfo.Admission::auction)
                         .filter(trader.folder().auctions()::contains)
-                        .mapToLong(trader::heldCents)
+                        .mapToLong(centsIn)
                         .sum();
     }
 
@@ -85,6 +103,9 @@ record Access(
                 leastFundsCents = Math.min(leastFundsCents, theirs.cents());
             }
         }
-        return leastFundsCents - Math.max(ownCents, heldByOthersWord.cents());
+        return leastFundsCents
+                - (elsewhere.isEmpty()
+                        ? ownCents
+                        : elsewhere.get().heldCents(ownCents, sum(trader, account, trader::foundCents)));
     }
 }

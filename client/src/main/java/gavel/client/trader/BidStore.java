@@ -94,7 +94,9 @@ public final class BidStore {
     private final Turns turns = new Turns(this::transact);
     private @Nullable Families families;
     private long changes;
+    private long foundCents;
     private boolean complete;
+    private boolean metCancellation;
     private long caughtUpHold = -1;
 
     // What this transaction has changed. It becomes one file before any caller goes on.
@@ -169,7 +171,9 @@ public final class BidStore {
         unchecked.clear();
         held.clear();
         neverSent.clear();
+        foundCents = 0;
         complete = false;
+        metCancellation = false;
         families = null;
         files.rewind();
     }
@@ -216,6 +220,11 @@ public final class BidStore {
 
     int foundCount() {
         return found.size();
+    }
+
+    /** The deposits of all the found entries, whether or not they stand. */
+    long foundCents() {
+        return foundCents;
     }
 
     /** Whether it is a bid, not a withdrawal, and was sealed here. */
@@ -292,6 +301,11 @@ public final class BidStore {
 
     boolean isComplete() {
         return complete;
+    }
+
+    /** Whether any entry was refused because the auction is cancelled. */
+    boolean metCancellation() {
+        return metCancellation;
     }
 
     /** This must come before their first sending. A replacement counts without its original, so it is held if that is. */
@@ -470,7 +484,8 @@ public final class BidStore {
                 forgetRefusal(bid.slot());
             }
             case Complete _ -> complete = true;
-            case Refused(Digest slot, Reason _) -> {
+            case Refused(Digest slot, Reason reason) -> {
+                metCancellation |= reason == Reason.CANCELLED;
                 if (!receipts.containsKey(slot)) {
                     forgetRefusal(slot);
                     verdicts.putIfAbsent(slot, note);
@@ -480,6 +495,7 @@ public final class BidStore {
             case Found entry -> {
                 if (sealed.putIfAbsent(entry.slot(), entry.asSealed()) == null) {
                     found.add(entry.slot());
+                    foundCents += entry.asSealed().deposit().cents();
                     // It may be the missing link between two families.
                     families = null;
                 }

@@ -342,6 +342,10 @@ public final class Bids {
         throw new IllegalArgumentException("the receipt was lost, and the proof of the row serves in its place");
     }
 
+    void storeWithdrawals(List<BidName> names) {
+        changes.storeWithdrawals(names);
+    }
+
     void hear(AuctionInfo auction) {
         stage.hear(auction);
     }

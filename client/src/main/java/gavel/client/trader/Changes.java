@@ -76,6 +76,17 @@ record Changes(
         return change(names, renewing(find(names, _ -> false)), this::withdrawing, progress);
     }
 
+    /** Goes by the folder alone, and sends nothing. */
+    void storeWithdrawals(List<BidName> names) {
+        Moment given = trader.given();
+        List<Target> bids = finder.inStore(names).stream()
+                .map(bid -> new Target(bid, given, true))
+                .toList();
+        if (!bids.isEmpty()) {
+            var _ = withdrawing(bids);
+        }
+    }
+
     /** The instruction dates from this call, however long it then waits for the cluster. */
     List<Target> find(List<BidName> names, Predicate<Family> isGone) {
         Moment given = trader.given();

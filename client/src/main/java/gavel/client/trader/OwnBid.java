@@ -89,6 +89,11 @@ public record OwnBid(
                 objection.filter(_ -> other == State.UNCONFIRMED));
     }
 
+    OwnBid withChangeRefusal(Optional<Reason> reason) {
+        return new OwnBid(
+                slot, lot, amount, deposit, reference, state, rank, refusal, status, pending, reason, objection);
+    }
+
     static OwnBid of(BidStore store, BidStore.Sealed bid, boolean cancelled) {
         Family family = store.families().of(bid);
         Optional<Status> status = Optional.empty();

@@ -88,7 +88,7 @@ record Placements(
             }
             Iterator<Step> steps = ready.steps().iterator();
             List<OwnBid> bids = ready.entries().stream()
-                    .map(bid -> views.answer(bid, !(steps.next() instanceof Sealing.Repeat) || outcome.isWhole()))
+                    .map(bid -> views.asFarAsSure(bid, !(steps.next() instanceof Sealing.Repeat) || outcome.isWhole()))
                     .toList();
             return new Bids.Placed(bids, repeats, outcome.doubt());
         });

@@ -254,7 +254,7 @@ final class Postponement {
         return slips;
     }
 
-    /** A mistake for each new wish whose lot had a bid that another copy of the folder changed. It may be a form of that bid. */
+    /** A mistake for each new wish whose lot had a changed bid, of which another copy sealed any part. It may be a form of that bid. */
     private List<String> changedElsewhere(List<AuctionInfo> run, List<Wish> wishes) {
         Set<String> lots = new HashSet<>();
         for (Bids listing : repeatsAny(run, wishes) ? compared(run, false) : comparedIfPossible(run)) {
@@ -262,7 +262,8 @@ final class Postponement {
             lots.addAll(old.<List<String>>locked(() -> old.foundCount() == 0
                     ? List.of()
                     : old.families().all().stream()
-                            .filter(family -> !family.foundChanges().isEmpty())
+                            .filter(family -> family.last().original().isPresent()
+                                    && family.members().stream().anyMatch(old::isFound))
                             .map(family -> family.last().wish().lot())
                             .toList()));
         }
@@ -271,7 +272,7 @@ final class Postponement {
                 .filter(wish -> lots.contains(wish.lot()) && !known.containsKey(new Content(wish)))
                 .map(wish -> wish.mistake(
                         "amount",
-                        ("this folder is an old copy, and another copy withdrew or replaced a bid on %s before the auction was "
+                        ("this folder is an old copy, and it or another copy withdrew or replaced a bid on %s before the auction was "
                                         + "postponed, which may be this one. Use the newest copy (force it if you mean it)")
                                 .formatted(wish.lot())))
                 .toList();

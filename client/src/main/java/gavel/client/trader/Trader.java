@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -109,11 +110,20 @@ public final class Trader {
                         .orElse(true));
     }
 
-    /** What the folder's bids in one auction may hold. A damaged store must not stop the bidding in another auction. */
+    /** What the folder's bids in one auction may hold. */
     long heldCents(Digest auction) {
+        return cents(auction, store -> store.families().heldCents());
+    }
+
+    long foundCents(Digest auction) {
+        return cents(auction, BidStore::foundCents);
+    }
+
+    /** A damaged store must not stop the bidding in another auction. */
+    private long cents(Digest auction, ToLongFunction<BidStore> read) {
         BidStore store = store(auction);
         try {
-            return store.locked(() -> store.families().heldCents());
+            return store.locked(() -> read.applyAsLong(store));
         } catch (MalformedException | UncheckedIOException _) {
             return 0;
         }
@@ -142,7 +152,7 @@ public final class Trader {
         return folder;
     }
 
-    private BidStore store(Digest auction) {
+    BidStore store(Digest auction) {
         return stores.computeIfAbsent(auction, id -> new BidStore(folder.bids(id)));
     }
 }

@@ -23,10 +23,11 @@ record Views(BidStore store, AuctionStage stage) {
     OwnBid of(Sealed entry) {
         return store.locked(() -> {
             Sealed bid = store.affirmed(entry);
-            OwnBid view = OwnBid.of(store, bid, stage.lastHeard().stage() == Stage.CANCELLED);
-            return stage.lastHeard().stage() == Stage.OPEN && mayBeSealedAgain(bid)
-                    ? view.as(OwnBid.State.UNCONFIRMED)
-                    : view;
+            Stage now = store.metCancellation()
+                    ? Stage.CANCELLED
+                    : stage.lastHeard().stage();
+            OwnBid view = OwnBid.of(store, bid, now == Stage.CANCELLED);
+            return now == Stage.OPEN && mayBeSealedAgain(bid) ? view.as(OwnBid.State.UNCONFIRMED) : view;
         });
     }
 
@@ -66,8 +67,14 @@ record Views(BidStore store, AuctionStage stage) {
                 Optional.empty());
     }
 
-    /** As the answer to an instruction. A bid is said to stand only if no other copy of the folder can have changed it. */
-    OwnBid answer(Sealed bid, boolean compared) {
+    /** As the answer to a replacement. An affirmation is shown as its bid, which may stand though that was refused. */
+    OwnBid answer(Sealed change, boolean compared) {
+        return asFarAsSure(change, compared)
+                .withChangeRefusal(store.refusal(change).filter(_ -> store.isAffirmation(change)));
+    }
+
+    /** A bid is said to stand only if no other copy of the folder can have changed it. */
+    OwnBid asFarAsSure(Sealed bid, boolean compared) {
         OwnBid view = of(bid);
         boolean sure = compared && !store.isUnconfirmed(bid);
         return sure || view.state() != OwnBid.State.ACKNOWLEDGED ? view : view.as(OwnBid.State.UNCONFIRMED);
