@@ -6,6 +6,7 @@ import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.InheritedNames;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -61,13 +62,41 @@ public final class Handover {
                     "the next cluster's roster names no predecessor, so another cluster could take its place, and nothing"
                             + " was done: make the roster again with 'gavel validator roster --after', and hold a new ceremony");
         }
-        return Futures.then(exchange.order(Instruction.HandOver.to(heir.cluster())), outcome -> {
+        CompletableFuture<Outcome> ordered = Futures.then(
+                recall(exchange),
+                recalled -> recalled instanceof Outcome.Refused
+                        ? CompletableFuture.completedFuture(recalled)
+                        : exchange.order(Instruction.HandOver.to(heir.cluster())));
+        return Futures.then(ordered, outcome -> {
             // A log that has ended takes no order, not even a repeat. Its final state says who inherits.
             boolean refused = outcome instanceof Outcome.Refused && !isRefused(outcome, Refusal.HANDED_OVER);
             return refused
                     ? CompletableFuture.completedFuture(outcome)
                     : Futures.then(awaitFinalState(), this::bequeath);
         });
+    }
+
+    /** A cluster that took over under 2.0.0 has its predecessor's names only in its log, which does not pass on. */
+    private CompletableFuture<Outcome> recall(Exchange exchange) {
+        if (old.cluster().roster().epoch() == 1) {
+            return CompletableFuture.completedFuture(new Outcome.Repeated());
+        }
+        return Futures.then(
+                exchange.order(new Instruction.Recall(List.of())),
+                asked -> asked instanceof Outcome.Applied
+                        ? Futures.then(
+                                loggedNames(new InheritedNames(), 1),
+                                names -> exchange.order(new Instruction.Recall(names)))
+                        : CompletableFuture.completedFuture(asked));
+    }
+
+    private CompletableFuture<List<String>> loggedNames(InheritedNames names, long height) {
+        Pass pass = Pass.sign(old.cluster(), oldKey, Times.nowNs());
+        return Futures.then(
+                old.archive().blocks(height, height, pass),
+                blocks -> names.after(blocks.getFirst())
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> loggedNames(names, height + 1)));
     }
 
     private static boolean isRefused(Outcome outcome, Refusal why) {

@@ -96,6 +96,26 @@ class HandoverTest {
     }
 
     @Test
+    void aClusterThatHoldsNoEarlierNamesHasThemRecalledBeforeItHandsOver() throws Exception {
+        Cluster third = start(TRIAL, "--after " + file(NEXT));
+        admin.ok(handOver(OLD, NEXT));
+        admin.ok(handOver(NEXT, TRIAL));
+
+        Pass pass = Pass.sign(next, KeyFile.read(folder.resolve("exchange.key")), Times.nowNs());
+        try (Network network = new Network(next)) {
+            Instruction none = new Instruction.Recall(List.of());
+            assertThat(Futures.await(network.client().archive().blocks(2, 4, pass)))
+                    .map(block ->
+                            block.body().order().orElseThrow().instruction().topic())
+                    .containsExactly(
+                            none.topic(),
+                            none.topic(),
+                            Instruction.HandOver.to(third).topic());
+        }
+        assertThat(admin.ok(exchange(TRIAL, "accounts"))).contains("12.34 free");
+    }
+
+    @Test
     void aSecondHeirOfTheSameClusterIsRefused() throws Exception {
         start(TRIALS_NEXT, "--after " + file(OLD));
         admin.ok(handOver(OLD, NEXT));

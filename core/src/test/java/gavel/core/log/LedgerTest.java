@@ -219,18 +219,29 @@ class LedgerTest {
     }
 
     @Test
+    void andHandsThemOnOnceTheyAreRecalled() {
+        Ledger heir = heirAfterRecalls(List.of(List.of(), List.of("day"), List.of(), List.of("night")));
+        assertThat(List.of("day", "night")).map(heir::hasInheritedName).containsExactly(true, false);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "an older log must lead to the checkpoints that it had, so its last one holds no names",
             withExceptions = AssertionError.class)
-    void andHandsThemOnToItsOwnHeir() {
+    void alsoIfAnEarlierReleaseMakesThatHandoverToo() {
+        assertThat(heirAfterRecalls(List.of()).hasInheritedName("day")).isTrue();
+    }
+
+    private Ledger heirAfterRecalls(List<List<String>> recalls) {
         Market second = market.next(1);
         Market third = second.next(1);
         Ledger between = heirOfOneDay(second, Command.OrderV1::new);
+        recalls.forEach(names -> between.apply(List.of(second.order(new Instruction.Recall(names)))));
         between.apply(List.of(second.order(Instruction.HandOver.to(third.cluster))));
         Ledger heir = new Ledger(third.cluster);
         inheritance(second, between).forEach(page -> heir.apply(List.of(third.order(page))));
         var _ = heir.predecessor().orElseThrow();
-        assertThat(heir.hasInheritedName("day")).isTrue();
+        return heir;
     }
 
     private Ledger heirOfOneDay(Market next, Function<Order, Command> form) {

@@ -523,7 +523,7 @@ paths:
         - {name: auction, in: path, required: true, description: A name., schema: {type: string}}
       responses:
         "200":
-          description: It has no proof, so believe 2q - n validators. Names from before a handover by a release before 3.0.0 are lost at the next handover.
+          description: It has no proof, so believe 2q - n validators. Names from before two handovers by releases before 3.0.0 are lost.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.InheritedName"}}
             application/vnd.gavel.wire: {}
@@ -952,6 +952,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
+        - {$ref: "#/components/schemas/Instruction.Recall"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
       discriminator:
@@ -968,6 +969,7 @@ components:
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
+          recall: "#/components/schemas/Instruction.Recall"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
     Instruction.Cancel:
@@ -1065,6 +1067,12 @@ components:
         type: {type: string, enum: [pay_out_v1]}
         reference: {type: string}
         transfers: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+    Instruction.Recall:
+      type: object
+      required: [type, auctions]
+      properties:
+        type: {type: string, enum: [recall]}
+        auctions: {type: array, items: {type: string}}
     Instruction.RosterV1:
       type: object
       required: [name, epoch, threshold, shards, exchange, members]
@@ -1183,6 +1191,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
+        - {$ref: "#/components/schemas/Instruction.Recall"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
         - {$ref: "#/components/schemas/Order.After"}
@@ -1200,6 +1209,7 @@ components:
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
+          recall: "#/components/schemas/Instruction.Recall"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
           after: "#/components/schemas/Order.After"
@@ -1358,7 +1368,7 @@ components:
         index: {type: integer}
     Reason:
       type: string
-      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready]
+      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken]
     ReceiptHeader:
       type: object
       required: [auction, shard, lane, number, first, count, root, previous]

@@ -43,6 +43,7 @@ public sealed interface Instruction extends Order.Content {
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
+            case Recall _ -> TOPIC.hash("recall");
             case Inherit inherit -> TOPIC.hash("inheritance", inherit.page());
             case InheritV1 inherit -> inherit.current().topic();
         };
@@ -201,6 +202,21 @@ public sealed interface Instruction extends Order.Content {
             return IntStream.range(0, pages.size())
                     .mapToObj(page -> new Inherit(previous.roster(), previous.key(), last, page, pages.get(page)))
                     .toList();
+        }
+    }
+
+    /**
+     * Gives the names of its predecessor's auctions to a ledger that holds none, so that it can hand them on. Any other
+     * ledger calls it a repeat, so an empty list asks whether they are needed.
+     */
+    @Tag(15)
+    record Recall(List<String> auctions) implements Instruction {
+        public Recall {
+            if (auctions.size() > Ledger.MAX_AUCTIONS) {
+                throw new IllegalArgumentException("a cluster has at most " + Ledger.MAX_AUCTIONS + " auctions");
+            }
+            auctions = List.copyOf(auctions);
+            auctions.forEach(name -> Names.check("auction", name));
         }
     }
 

@@ -352,6 +352,7 @@ public final class Ledger {
                 yield handOver(next, key);
             }
             case Instruction.HandOverV1(var next, ThresholdKey key) -> handOver(next.roster(), key);
+            case Instruction.Recall(var auctions) -> succession.recall(auctions);
             case Instruction.Inherit order -> inherit(order, draft);
             case Instruction.InheritV1 order -> inherit(order.current(), draft);
         };

@@ -60,6 +60,10 @@ final class Succession {
         }
     }
 
+    Ruling recall(List<String> oldestFirst) {
+        return mayLackNames() ? Ruling.applied(() -> restoreNames(oldestFirst.stream())) : Ruling.REPEATED;
+    }
+
     boolean awaitsInheritance() {
         return cluster.roster().epoch() > 1 && predecessor.isEmpty();
     }
