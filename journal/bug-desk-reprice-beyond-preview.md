@@ -8,6 +8,7 @@ Found by an independent model tester of the desk, in a browser.
 
 **Fix.** `Bids.replaceAsPlanned` sends no repeat. Each other change names the entry that its preview showed, and under the store's lock it is a
 mistake if the folder has made another change since. What another copy did meanwhile is still overridden, as by any later instruction.
+[A later fix](bug-desk-unchanged-row-revives-withdrawn.md) changed both the repeats and that.
 
 **Found on the way.** Changes had just come to be ordered by when they were given, and the desk dated all of its own from its start. They
 lost to any command given since. This test showed it, within minutes and before any release.

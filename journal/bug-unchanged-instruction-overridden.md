@@ -16,7 +16,7 @@ An independent model tester found three faults in the first version.
 - A bid that had been withdrawn or replaced came back with its first rank, so a ladder of early prices could win any tie. The walk now notes when an affirmation finds its bid out, and ties go by that affirmation.
   The row keeps its place, since a receipt promises it.
 - An unconfirmed repeat hid a confirmed withdrawal, and the bid could be re-priced again. Any of the last withdrawals in a row now counts.
-- The desk left out an unchanged row if another copy's change arrived during the preview. Only the folder's own change does that now.
+- The desk left out an unchanged row if another copy's change arrived during the preview. It now [shows a new preview](bug-desk-unchanged-row-revives-withdrawn.md).
 
 **What lost.**
 

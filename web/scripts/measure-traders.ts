@@ -85,8 +85,7 @@ async function desk(auction: string) {
   };
   const change = async (preview: string, route: string, amount: number) => {
     const { changes } = await post(`${preview}?name=bids.csv`, rows(ROWS, amount).join("\n"));
-    const slots = changes.map(({ slot }: { slot: string }) => slot);
-    await post(route, JSON.stringify(route === "withdraw" ? { slots } : { changes }));
+    await post(route, JSON.stringify({ changes }));
   };
   const { bids } = await post("preview-file?name=bids.csv", rows(ROWS, 100).join("\n"));
   await post(
@@ -94,7 +93,7 @@ async function desk(auction: string) {
     JSON.stringify({ wishes: bids.map(({ wish }: { wish: object }) => wish), beside: [], oldCopy: false }),
   );
   await timed("desk, re-price 10,000", () => change("preview-replacing", "replace-all", 90));
-  await timed("desk, withdraw 10,000", () => change("preview-withdrawing", "withdraw", 90));
+  await timed("desk, withdraw 10,000", () => change("preview-withdrawing", "withdraw-all", 90));
   expected.set("desk", [0, 90]);
 }
 

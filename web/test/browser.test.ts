@@ -234,6 +234,25 @@ test("a dead validator's board does not say what has happened since the close", 
   await board.close();
 });
 
+test("the board tells an affirmation from a withdrawal", async () => {
+  const affirmed = await beforeClose("affirmed", 15, async (name, close) => {
+    const auction = await market.list(name, close, LOTS);
+    const sealer = market.sealer(auction, "wind");
+    const gone = sealer.bid({ lot: 0, amountCents: 200_000n, depositCents: 500_000n });
+    for (const entry of [gone, sealer.withdrawal(gone)]) {
+      assert.equal((await market.client.place(entry)).type, "acknowledged");
+    }
+    await market.bid("solar", auction, "place", "north", "1500");
+    await market.bid("solar", auction, "replace", "north", "1500");
+    return auction;
+  });
+  const board = await market.open(`${market.board()}#/auctions/${affirmed}/lots/0`);
+  await row(board, "solar", "Won").waitFor();
+  assert.match(await row(board, "solar", "–").innerText(), /Affirmation/);
+  assert.match(await row(board, "wind", "–").innerText(), /Withdrawal/);
+  await board.close();
+});
+
 test("the board says why an auction was cancelled, and shows no steps to come", async () => {
   const storm = await market.list("storm", "+1h", LOTS);
   await market.gavel("exchange", "cancel", "storm", "--reason", "<b>Gale</b>");
@@ -271,6 +290,14 @@ test("the client's bid stays sealed without a quorum, and wins when it returns",
   const board = await market.open(`${market.board()}#/auctions/${today}/lots/1`);
   await see(await market.open(`${market.board()}#/auctions/${tomorrow}`), "this validator can give no receipt");
   await see(board, "It needs 1 more of: validator-3, validator-4.");
+  // It would see the same if it were cut off, and the others had the result.
+  for (const link of [`/${today}`, ""]) {
+    const page = await market.open(`${market.board()}#/auctions${link}`);
+    await row(page, link ? "north" : "stalled")
+      .first()
+      .waitFor();
+    assert.doesNotMatch(await page.locator("main").innerText(), /sealed/i);
+  }
   signal("SIGCONT");
 
   const { winner } = (await market.client.result(today))[1] ?? {};

@@ -4,7 +4,7 @@ import { after, afterEach, before, test } from "node:test";
 import type { Hex } from "../src/client/index.ts";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
-import { press, row, see, type } from "./pages.ts";
+import { change, press, row, see, type } from "./pages.ts";
 
 const LOTS = ["north", "south", "east", "west"].map((lot) => `${lot},1000,5000,100,4000`);
 
@@ -41,6 +41,24 @@ test("a refusal at the close stays on the page, and so does a preview that was n
   await late.waitForTimeout(3_000);
   assert.match(await late.getByRole("alert").innerText(), /auction had closed|has closed/);
   await see(idle, "Not sent: bidding ended while 1 bid waited in the preview");
+});
+
+test("asking too late for the amount that stands is not said to have a receipt", async () => {
+  const address = await market.desk("hydro");
+  const desk = await beforeClose("same", 15, async (name, close) => {
+    const auction = await market.list(name, close, LOTS);
+    await place("hydro", auction, "north", "1500");
+    const desk = await market.openAt(auction, address);
+    await desk.route("**/replace?*", async (route) => {
+      await desk.waitForTimeout(Date.parse(close) - Date.now());
+      await route.continue();
+    });
+    await change(desk, "north");
+    await desk.getByLabel("New amount").fill("1500");
+    await press(desk, "Replace");
+    return desk;
+  });
+  assert.match(await desk.locator(".answer").first().innerText(), /auction had closed|has closed/);
 });
 
 test("a desk on an old copy of the folder says what it lacks, and all that was won", async () => {

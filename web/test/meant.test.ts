@@ -1,5 +1,6 @@
 /** The desk sends what the trader last meant and nothing else, while other commands, copies and listings come between. */
 import assert from "node:assert/strict";
+import { utimesSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
@@ -48,21 +49,84 @@ test("a re-price makes only the changes that its preview showed, from the amount
   await choose(desk, "Re-price from a file", "north,2800", "south,1450");
   await row(desk, "1,400.00", "1,450.00").waitFor();
   await market.bid("hydro", auction, "replace", "north", "700");
-  await press(desk, /Re-price \d/);
+  await press(desk, "Re-price 2 bids");
+  await see(desk, /preview did not show|verified receipt:/);
+  assert.deepEqual(await standing("hydro", auction), ["north 700.00", "south 1400.00"]);
+  await row(desk, "700.00", "2,800.00").waitFor();
+  await press(desk, "Re-price 2 bids");
   await see(desk, "Re-priced in priced");
-  assert.deepEqual(await standing("hydro", auction), ["north 700.00", "south 1450.00"]);
+  assert.deepEqual(await standing("hydro", auction), ["north 2800.00", "south 1450.00"]);
 
   await choose(desk, "Re-price from a file", "south,1300");
   await row(desk, "1,450.00", "1,300.00").waitFor();
   await market.bid("hydro", auction, "replace", "south", "600");
   await press(desk, "Re-price 1 bid");
-  await see(desk, "the bid on south has been changed since the preview");
-  assert.deepEqual(await standing("hydro", auction), ["north 700.00", "south 600.00"]);
+  await see(desk, "the bid on south has a change that the preview did not show");
+  assert.deepEqual(await standing("hydro", auction), ["north 2800.00", "south 600.00"]);
 
-  await press(desk, "Cancel");
-  await choose(desk, "Re-price from a file", "south,1300");
+  await row(desk, "600.00", "1,300.00").waitFor();
   await press(desk, "Re-price 1 bid");
   await row(desk, "1,300.00", "Sealed").waitFor();
+});
+
+test("an unchanged row does not bring back a bid that another copy has withdrawn since the preview", async () => {
+  const auction = await market.list("revived", "+1h", LOTS);
+  await send("hydro", auction, "north,2800", "south,1400");
+  const copy = market.backUp("hydro");
+  const desk = await market.openAt(auction, address);
+  await desk.route("**/api/pulse?*", (route) => route.abort());
+  await choose(desk, "Re-price from a file", "north,2800", "south,1450");
+  const shown = await desk.getByLabel("Confirm the changes").innerText();
+  await market.bid(copy, auction, "withdraw", "north");
+  await press(desk, "Re-price 2 bids");
+  await see(desk, /preview did not show|verified receipt:/);
+  assert.deepEqual(await standing("hydro", auction), ["south 1400.00"]);
+  await see(desk, "row 2: the bid is withdrawn");
+  assert.equal(await button(desk, "Re-price 2 bids").count(), 0);
+  assert.match(shown, /Rows that change nothing are sent too/);
+  await market.gavel("exchange", "cancel", "revived", "--reason", "Done");
+});
+
+test("a row that was shown as withdrawn already does not take out a bid that has come back since", async () => {
+  const auction = await market.list("back", "+1h", LOTS);
+  await send("hydro", auction, "north,2800", "south,1400");
+  const copy = market.backUp("hydro");
+  await market.bid("hydro", auction, "withdraw", "north");
+  const desk = await market.openAt(auction, address);
+  await choose(desk, "Withdraw from a file", "north,", "south,");
+  await row(desk, "north", "Given before").waitFor();
+  await market.bid(copy, auction, "replace", "north", "900");
+  await press(desk, "Withdraw 2 bids");
+  await see(desk, /preview did not show|verified receipt:/);
+  assert.deepEqual(await standing(copy, auction), ["north 900.00", "south 1400.00"]);
+  await row(desk, "north", "Not in this folder", "Withdrawn").waitFor();
+  await press(desk, "Withdraw 2 bids");
+  await see(desk, "verified receipt: 2 of 2 bids");
+  assert.deepEqual(await standing(copy, auction), []);
+  await market.gavel("exchange", "cancel", "back", "--reason", "Done");
+});
+
+test("an open desk shows within seconds what another copy does", async () => {
+  const auction = await market.list("watched", "+1h", LOTS);
+  await send("hydro", auction, "north,2800");
+  const copy = market.backUp("hydro");
+  await market.bid(copy, auction, "place", "south", "1400");
+  const desk = await market.openAt(auction, address);
+  await see(desk, "Bids that this folder does not have");
+  await market.bid(copy, auction, "withdraw", "north");
+  // The page's own comparisons are at least 45 s apart.
+  await row(desk, "2,800.00", "Withdrawn").waitFor({ timeout: 30_000 });
+  await market.gavel("exchange", "cancel", "watched", "--reason", "Done");
+});
+
+test("a file that was saved again after it was chosen is not blamed on the desk", async () => {
+  const desk = await market.openAt(await market.list("edited", "+1h", LOTS), address);
+  await choose(desk, "Drop a CSV", "north,4400");
+  await button(desk, "I mean it").waitFor();
+  utimesSync(market.file("chosen.csv", ["lot,amount", "north,440"]), 1, 1);
+  await press(desk, "I mean it");
+  assert.match(await desk.getByText(/not running|Choose it again/).innerText(), /The file has changed/);
+  await market.gavel("exchange", "cancel", "edited", "--reason", "Done");
 });
 
 test("consent to a second bid covers only the bids that the preview warned of", async () => {

@@ -66,11 +66,14 @@ before(async () => {
       .then(async () => market.openAt(long, await market.desk("unchanged"))),
     market.desk(market.backUp("standby")).then((address) => market.openAt(long, address)),
   ]);
+  // The outage is to begin before this desk has heard of the other bid.
+  await standby.route(/\/(glance|refresh)\?/, (route) => route.abort());
   await type(standby, "lot-b", "1500");
   await see(standby, "Check before you send");
   await market.bid("standby", long, "place", "lot-b", "1500");
   signal = await market.freezer([1, 2, 3, 4]);
   pages = { restarted, lacking, unchanged, standby, late: await withdrawsAsTheOutageBegins() };
+  await standby.unrouteAll();
   await press(standby, "Seal and send 1 bid");
   await press(lacking, "Withdraw the bid on lot-a");
   await change(unchanged, "lot-a");

@@ -4,6 +4,7 @@ import { count, date, money, number, sum, toMs } from "../ui/format.ts";
 import { Figures, Pill, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { Day, Quorum } from "./day.tsx";
+import { isCutOff } from "./explain.ts";
 import { auctionLink, lotLink } from "./links.ts";
 import { mayHaveResult, OutOfDate, Trouble, useProved } from "./proved.tsx";
 import type { Pulse, Source } from "./source.ts";
@@ -15,6 +16,9 @@ export interface AuctionProps {
   pulse: Pulse;
   auction: AuctionInfo;
 }
+
+const isBidding = ({ stage, closeNs }: AuctionInfo, { clockAheadMs }: Pulse) =>
+  stage === "open" && toMs(closeNs) > Date.now() + clockAheadMs;
 
 const orDash = (cents: bigint | undefined) => (cents === undefined ? "–" : money(cents));
 
@@ -67,7 +71,8 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction }: 
     wraps: true,
     cell: (lot) => <a href={lotLink(auction.id, lot.position)}>{lot.name}</a>,
   };
-  const unopened = useContext(OutOfDate) ? "Unknown" : "Sealed";
+  const unknown = useContext(OutOfDate) || (isCutOff(cluster, pulse) && !isBidding(auction, pulse));
+  const unopened = unknown ? "Unknown" : "Sealed";
   // A settled auction's table must not show "Sealed" while its result loads.
   const awaited = auction.stage === "settled" && !results.value;
   return (
@@ -96,18 +101,19 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction }: 
   );
 }
 
-function stageOf({ stage, closeNs }: AuctionInfo, nowMs: number, outOfDate: boolean): [string, Tone] {
+function stageOf(auction: AuctionInfo, pulse: Pulse, outOfDate: boolean): [string, Tone] {
+  const { stage } = auction;
   if (stage === "settled" || stage === "cancelled") {
     return [stage === "settled" ? "Settled" : "Cancelled", "plain"];
   }
   if (outOfDate) {
     return ["Unknown", "wait"];
   }
-  return stage === "open" && toMs(closeNs) > nowMs ? ["Bidding", "good"] : ["Still sealed", "wait"];
+  return isBidding(auction, pulse) ? ["Bidding", "good"] : ["Still sealed", "wait"];
 }
 
 export function AuctionsPage({ source, pulse }: Omit<AuctionProps, "auction">) {
-  const outOfDate = useContext(OutOfDate);
+  const outOfDate = useContext(OutOfDate) || isCutOff(source.cluster, pulse);
   return (
     <>
       <h1>Auctions</h1>
@@ -119,7 +125,7 @@ export function AuctionsPage({ source, pulse }: Omit<AuctionProps, "auction">) {
           { heading: "Auction", wraps: true, cell: ({ id, name }) => <a href={auctionLink(id)}>{name}</a> },
           {
             heading: "Stage",
-            cell: (auction) => <StatusPill of={stageOf(auction, Date.now() + pulse.clockAheadMs, outOfDate)} />,
+            cell: (auction) => <StatusPill of={stageOf(auction, pulse, outOfDate)} />,
           },
           { heading: "Close", minor: true, cell: ({ closeNs }) => date(closeNs) },
           { heading: "Lots", numeric: true, cell: ({ lots }) => number(lots) },

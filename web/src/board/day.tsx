@@ -4,7 +4,7 @@ import type { AuctionInfo, Cluster, Status } from "../client/index.ts";
 import { date, span, toMs } from "../ui/format.ts";
 import { useClockMs } from "../ui/hooks.ts";
 import { Pill } from "../ui/parts.tsx";
-import { shortOfQuorum, silent, whatIsMissing } from "./explain.ts";
+import { isCutOff, shortOfQuorum, silent, whatIsMissing } from "./explain.ts";
 import { OutOfDate } from "./proved.tsx";
 import type { Pulse } from "./source.ts";
 
@@ -39,11 +39,14 @@ function stageOf({ cluster, pulse, auction, hasResult }: Props, leftMs: number, 
   }
   if (bidding) {
     const outage = shortOfQuorum(cluster, pulse)
-      ? " Without a quorum this validator can give no receipt, and the close does not move."
+      ? " Without a quorum this validator can give no receipt, and may have missed a cancellation. The close does not move."
       : "";
     return { step: 0, headline: span(leftMs), detail: `until the close. Every bid and reserve is sealed.${outage}` };
   }
   const detail = whatIsMissing(cluster, auction, pulse);
+  if (isCutOff(cluster, pulse)) {
+    return { step: undefined, headline: "Past the close", detail };
+  }
   return { step: auction.stage === "open" ? 1 : 2, headline: "Still sealed", detail };
 }
 

@@ -26,6 +26,16 @@ export function bestFirst(rows: RevealedRow[]): RevealedRow[] {
   );
 }
 
+/** The slots of the `applied` rows that are no withdrawals: each left a form of its bid standing. */
+export function affirmations(rows: RevealedRow[]): Set<string> {
+  const funded = rows.filter((row) => row.standing === "funded");
+  const standing = new Set(
+    funded.flatMap(({ account, slot, replaces }) => [`${account} ${slot}`, `${account} ${replaces}`]),
+  );
+  const affirms = (row: RevealedRow) => row.status === "applied" && standing.has(`${row.account} ${row.replaces}`);
+  return new Set(rows.filter(affirms).map(({ slot }) => slot));
+}
+
 /** `since` is the winner's rank in the tie. A row keeps its first rank, also if its bid was changed and came back. */
 function order(best: Valid, since: Rank, second: Valid): string {
   const [own, other] = [stamp(since.stampNs), stamp(second.rank.stampNs)];
@@ -90,6 +100,9 @@ export function shortOfQuorum(cluster: Cluster, { shards }: Pulse): Status | und
   return shards.find((status) => status !== undefined && status.voting.length < cluster.quorum);
 }
 
+/** Whether the others may have gone on without this validator, which it cannot tell from their being down. */
+export const isCutOff = (cluster: Cluster, { shards }: Pulse) => shards[0].voting.length < cluster.quorum;
+
 /** What an auction that is past its close, and has no result, is waiting for. */
 export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, pulse: Pulse): string {
   const short = shortOfQuorum(cluster, pulse);
@@ -98,7 +111,7 @@ export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, pulse: Pul
     return (
       `Opening takes ${cluster.quorum} validators, and this one hears ${short.voting.length}${where}. ` +
       `It needs ${cluster.quorum - short.voting.length} more of: ${silent(cluster, short.voting).join(", ")}. ` +
-      "Until then no bid can be read, and deposits stay held."
+      "If they are down, no bid can be read, and deposits stay held. If only this one is cut off, see another's board."
     );
   }
   if (auction.stage === "open") {

@@ -1,11 +1,11 @@
 import { useMemo } from "preact/hooks";
 import type { LotResult, ProvedLot, RevealedRow } from "../client/index.ts";
 import { count, money, stamp } from "../ui/format.ts";
-import { Notice, Pill, ROW_STATUS, StatusPill } from "../ui/parts.tsx";
+import { Notice, Pill, ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import type { AuctionProps } from "./auction.tsx";
 import { Day } from "./day.tsx";
-import { bestFirst, whyItEnded } from "./explain.ts";
+import { affirmations, bestFirst, whyItEnded } from "./explain.ts";
 import { auctionLink } from "./links.ts";
 import { Plot } from "./plot.tsx";
 import { mayHaveResult, Trouble, useProved } from "./proved.tsx";
@@ -13,26 +13,35 @@ import type { Source } from "./source.ts";
 
 const SLOT_DIGITS = 12;
 
-const COLUMNS: Column<RevealedRow>[] = [
+type Line = RevealedRow & { outcome: [string, Tone] };
+
+const AFFIRMATION: Line["outcome"] = ["Affirmation", "plain"];
+
+const COLUMNS: Column<Line>[] = [
   { heading: "Account", wraps: true, cell: (row) => row.account || "–" },
   { heading: "Amount", numeric: true, cell: (row) => (row.amount === undefined ? "–" : money(row.amount)) },
   { heading: "Deposit", numeric: true, minor: true, cell: (row) => money(row.deposit) },
-  { heading: "Outcome", cell: (row) => <StatusPill of={ROW_STATUS[row.status]} /> },
+  { heading: "Outcome", cell: (row) => <StatusPill of={row.outcome} /> },
   { heading: "Acknowledged", minor: true, cell: (row) => stamp(row.rank.stampNs) },
   { heading: "Slot", minor: true, cell: (row) => <code title={row.slot}>{row.slot.slice(0, SLOT_DIGITS)}</code> },
 ];
 
 function Revealed({ result, rows }: { result: LotResult; rows: RevealedRow[] }) {
+  const affirming = affirmations(rows);
+  const lines = bestFirst(rows).map((row) => ({
+    ...row,
+    outcome: affirming.has(row.slot) ? AFFIRMATION : ROW_STATUS[row.status],
+  }));
   return (
     <>
       <Plot rows={rows} reserve={result.reserve} />
       <Table
         title="Revealed set"
-        rows={bestFirst(rows)}
+        rows={lines}
         columns={COLUMNS}
         search={{
           label: "Search accounts and slots",
-          text: (row) => `${row.account} ${row.slot} ${ROW_STATUS[row.status][0]}`,
+          text: (row) => `${row.account} ${row.slot} ${row.outcome[0]}`,
         }}
         empty="Nobody bid on this lot."
       />

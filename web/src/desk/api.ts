@@ -40,7 +40,8 @@ export interface Wish {
 }
 
 export interface Pulse {
-  quorum: boolean;
+  /** The validator that was asked, unless the quorum is lost. */
+  witness?: number;
   latest?: Auction;
 }
 
@@ -169,12 +170,18 @@ function token(): string {
   return sessionStorage.getItem("token") ?? "";
 }
 
+/** A browser refuses to read a file that has been saved since it was chosen. */
+const contents = (file: Blob) =>
+  file.arrayBuffer().catch((cause) => {
+    throw new Error("The file has changed since it was chosen, or cannot be read. Choose it again.", { cause });
+  });
+
 /** A browser has six connections to a host, and a question that waits for validators must not keep one from an instruction. */
 async function call<T>(path: string, body?: object): Promise<T> {
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${token()}`, prefer: "respond-async" },
-    body: body instanceof Blob ? body : JSON.stringify(body),
+    body: body instanceof Blob ? await contents(body) : JSON.stringify(body),
   }).catch((cause) => {
     throw new Error("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
       cause,
@@ -203,6 +210,7 @@ export function auctionApi(auction: Hex) {
     end: () => call<Auction>(at("end")),
     stored: () => call<Stored>(at("bids")),
     refresh: () => call<Stored>(at("refresh"), {}),
+    glance: (validator: number) => call<unknown>(at("glance"), { validator }),
     winnings: () => call<Won[]>(at("winnings")),
     offer: () => call<Offer>(at("offer")),
     previewAgain: (leftOutToo: boolean, force: boolean) =>
@@ -220,6 +228,7 @@ export function auctionApi(auction: Hex) {
     withdraw: (slots: Hex[]) => call<Stored>(at("withdraw"), { slots }),
     previewChanges: (kind: "replacing" | "withdrawing", file: File, force: boolean) =>
       call<ChangePreview>(`${at(`preview-${kind}`, force)}&name=${encodeURIComponent(file.name)}`, file),
+    withdrawAll: (changes: PlannedChange[]) => call<Stored>(at("withdraw-all"), { changes }),
     replaceAll: (changes: PlannedChange[], force: boolean) => call<OwnBid[]>(at("replace-all", force), { changes }),
   };
 }

@@ -1,5 +1,5 @@
 /** Which auction the page is about, and where it stands. */
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { date, span, toMs } from "../ui/format.ts";
 import { useClockMs, usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
@@ -40,18 +40,30 @@ export function cancelledBefore(auction: Auction, auctions: Auction[]): Auction[
   return before.slice(before.findLastIndex(({ stage }) => stage !== "cancelled") + 1);
 }
 
-/** Whether the validators have a quorum. It calls `onNews` when one says that the auction was cancelled or listed again. */
+/**
+ * Whether the validators have a quorum. It calls `onNews` when one says that the auction was cancelled or listed again, and
+ * has the desk ask that one what other copies of the folder have sent.
+ */
 export function useQuorum(auction: Auction | undefined, auctions: Auction[], onNews: () => void): boolean {
   const name = auction?.name ?? "";
   const { value } = usePoll(name, async () => (name === "" || document.hidden ? undefined : pulse(name)), PULSE_MS);
+  const glancing = useRef(false);
   useEffect(() => {
+    if (value?.witness !== undefined && auction && !hasEnded(auction) && !glancing.current) {
+      glancing.current = true;
+      // Trouble shows in the comparisons and the reads of the folder.
+      const done = () => {
+        glancing.current = false;
+      };
+      auctionApi(auction.id).glance(value.witness).then(done, done);
+    }
     const latest = value?.latest;
     const known = auctions.find(({ id }) => id === latest?.id);
     if (latest && (!known || (latest.stage === "cancelled" && !hasEnded(known)))) {
       onNews();
     }
   }, [value]);
-  return value?.quorum ?? true;
+  return value === undefined || value.witness !== undefined;
 }
 
 function Countdown({ auction, clockAheadMs, onEnd }: { auction: Auction; clockAheadMs: number; onEnd(): void }) {

@@ -1,11 +1,11 @@
 /** Re-pricing or withdrawing the bids that a file names: the preview, and sending exactly what it showed. */
 import { useEffect, useRef, useState } from "preact/hooks";
-import { count, money, number, sum } from "../ui/format.ts";
+import { count, message, money, number, sum } from "../ui/format.ts";
 import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, auctionApi, type ChangePreview, cents, type PlannedChange } from "./api.ts";
 import { Progress } from "./preview.tsx";
-import { type Sent, withdraw } from "./report.tsx";
+import type { Sent } from "./report.tsx";
 import { Answer, Mistakes, useTask } from "./task.tsx";
 
 type Kind = "replacing" | "withdrawing";
@@ -45,6 +45,12 @@ function Previewed({ auction, kind, preview: { changes, ignored }, busy, onSend,
         <Figures
           figures={{ Changes: number(fresh.length), "Amounts now": total("from"), "Amounts then": total("to") }}
         />
+        {fresh.length < changes.length && (
+          <Notice tone="wait">
+            Rows that change nothing are sent too: {number(changes.length - fresh.length)}. Each will stand as shown,
+            over any earlier change from another copy of the folder that this desk has not heard of.
+          </Notice>
+        )}
         {ignored.length > 0 && <Notice tone="wait">Columns not used: {ignored.join(", ")}</Notice>}
         {busy ? (
           <Progress />
@@ -84,28 +90,43 @@ export function Changing({ auction, offered, onSent, onChange }: Props) {
   const task = useTask();
   const [asked, setAsked] = useState<{ kind: Kind; file: File }>();
   const [pending, setPending] = useState<{ kind: Kind; preview: ChangePreview; force: boolean }>();
+  const [outdated, setOutdated] = useState<string>();
+  const show = async (kind: Kind, file: File, force: boolean) =>
+    setPending({ kind, force, preview: await api.previewChanges(kind, file, force) });
   const preview = (kind: Kind, file: File, force: boolean) =>
     task.run(async () => {
       setAsked({ kind, file });
+      setOutdated(undefined);
       onSent(undefined);
-      setPending({ kind, force, preview: await api.previewChanges(kind, file, force) });
+      await show(kind, file, force);
     });
+  const make = async (kind: Kind, changes: PlannedChange[], force: boolean): Promise<Sent> =>
+    kind === "replacing"
+      ? { type: "placed", bids: await api.replaceAll(changes, force), repeats: 0, replacing: true }
+      : {
+          type: "withdrawals",
+          slots: changes.map(({ slot }) => slot),
+          named: undefined,
+          stored: await api.withdrawAll(changes),
+        };
   const send = (kind: Kind, changes: PlannedChange[], force: boolean) =>
     task.run(async () => {
-      onSent(
-        kind === "replacing"
-          ? {
-              type: "placed",
-              bids: await api.replaceAll(changes, force).finally(onChange),
-              repeats: 0,
-              replacing: true,
-            }
-          : await withdraw(auction, changes).finally(onChange),
-      );
-      setPending(undefined);
+      setOutdated(undefined);
+      try {
+        onSent(await make(kind, changes, force).finally(onChange));
+        setPending(undefined);
+      } catch (error) {
+        if (!asked || !message(error).includes("that the preview did not show")) {
+          throw error;
+        }
+        setOutdated(message(error));
+        setPending(undefined);
+        await show(kind, asked.file, force);
+      }
     });
   return (
     <>
+      <Mistakes error={outdated} />
       <Mistakes error={task.error} onForce={open && asked ? () => preview(asked.kind, asked.file, true) : undefined} />
       {pending && (open || task.busy) && (
         <Previewed

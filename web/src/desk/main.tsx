@@ -72,6 +72,7 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
           key={auction.id}
           auction={auction}
           postponed={cancelledBefore(auction, auctions).length > 0}
+          quorum={quorum}
           changes={changes}
           onChange={onChange}
         />

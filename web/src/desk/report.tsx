@@ -116,13 +116,18 @@ function words(auction: Auction, sent: Sent, since: Stored | undefined): Words {
     // A refusal says why, which the result does not.
     return bid.refusal && row.state === "excluded" ? bid : row;
   };
+  // An unchanged amount is answered with its bid, which may stand though the request was refused.
+  const repriced = (bid: OwnBid): OwnBid =>
+    bid.changeRefusal && (bid.state === "acknowledged" || bid.state === "excluded")
+      ? { ...bid, state: "refused", refusal: bid.changeRefusal }
+      : latest(bid);
   switch (sent.type) {
     case "failed":
       return [sent.message, "bad"];
     case "placed":
-      return placed(auction, { ...sent, bids: sent.bids.map(latest) }, sent.replacing);
+      return placed(auction, { ...sent, bids: sent.bids.map(sent.replacing ? repriced : latest) }, sent.replacing);
     case "replacement":
-      return replaced(auction, latest(sent.bid));
+      return replaced(auction, repriced(sent.bid));
     case "withdrawals": {
       // A bid's own state will not do, since a replaced bid is out whatever came of the withdrawal.
       const withdrawals = withdrawalsByBid(since ?? sent.stored);

@@ -115,11 +115,12 @@ function useRefresh(auction: Auction) {
 interface Props {
   auction: Auction;
   postponed: boolean;
+  quorum: boolean;
   changes: number;
   onChange(): void;
 }
 
-export function Trading({ auction, postponed, changes, onChange }: Props) {
+export function Trading({ auction, postponed, quorum, changes, onChange }: Props) {
   const api = auctionApi(auction.id);
   const [last, setLast] = useState<{ sent: Sent; atMs: number }>();
   const setSent = (sent: Sent | undefined) => setLast(sent && { sent, atMs: performance.now() });
@@ -161,7 +162,7 @@ export function Trading({ auction, postponed, changes, onChange }: Props) {
         onChange={onChange}
       />
       {error !== undefined && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
-      {!ended && refreshed.overdue && (
+      {!ended && (refreshed.overdue || !quorum) && (
         <Notice tone="wait">
           This folder has not been compared with the cluster just now. If another copy has been used, what it did is not
           shown.

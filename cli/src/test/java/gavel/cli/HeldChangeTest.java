@@ -160,15 +160,31 @@ class HeldChangeTest extends Market {
     }
 
     @Test
-    void alsoIfThatChangeArrivesDuringThePreview() throws IOException {
+    void ifThatChangeArrivesDuringThePreviewItTakesANewPlan() throws IOException {
         Path standby = standby("during");
         weather.withoutQuorum(() -> given(standby, RECENTLY, bids -> replace(bids, 190)));
         List<Repricing> same = List.of(new Repricing(BidName.of("north"), new Money(10_000), Optional.empty()));
         List<Bids.PlannedChange> plan = withBids(bids -> bids.planReplacing(same, false));
         withBids(standby, HeldChangeTest::resend);
-        withBids(HeldChangeTest::refresh);
-        withBids(bids -> bids.replaceAsPlanned(plan, false, Progress.NONE));
+        assertThatThrownBy(() -> withBids(bids -> bids.replaceAsPlanned(plan, false, Progress.NONE)))
+                .hasMessage("nothing was sent: the bid on north has a change that the preview did not show");
+        assertThat(latest(standby)).containsExactly("190.00");
+        withBids(bids -> bids.replaceAsPlanned(bids.planReplacing(same, false), false, Progress.NONE));
         assertThat(latest(standby)).containsExactly("100.00");
+    }
+
+    @Test
+    void aPlanOutlastsItsOwnFirstTryAndTheStandbysAffirmation() throws IOException {
+        Path standby = standby("replanned");
+        List<Repricing> lower = List.of(new Repricing(BidName.of("north"), new Money(5_000), Optional.empty()));
+        List<Bids.PlannedChange> plan = withBids(bids -> bids.planReplacing(lower, false));
+        withBids(standby, bids -> replace(bids, 100));
+        weather.withoutComparisons(() -> withBids(bids -> bids.replaceAsPlanned(plan, false, Progress.NONE)));
+        assertThat(latest(standby)).containsExactly("50.00");
+        assertThat(withBids(bids -> bids.replaceAsPlanned(plan, false, Progress.NONE))
+                        .getFirst()
+                        .describe())
+                .isEqualTo("acknowledged");
     }
 
     @Test

@@ -74,12 +74,16 @@ class ReturningCopyTest extends Market {
         Path standby = copy();
         ok("bid replace north 190");
         List<Repricing> same = List.of(new Repricing(BidName.of("north"), new Money(10_000), Optional.empty()));
-        List<OwnBid> replaced = withBids(
-                standby,
-                bids -> bids.replaceAsPlanned(
-                        weather.withoutComparisons(() -> bids.planReplacing(same, false)), false, Progress.NONE));
+        List<Bids.PlannedChange> plan =
+                withBids(standby, bids -> weather.withoutComparisons(() -> bids.planReplacing(same, false)));
+        assertThat(plan).noneMatch(Bids.PlannedChange::repeat);
+        assertThatThrownBy(() -> withBids(standby, bids -> bids.replaceAsPlanned(plan, false, Progress.NONE)))
+                .hasMessage("nothing was sent: the bid on north has a change that the preview did not show");
+        List<OwnBid> replaced =
+                withBids(standby, bids -> bids.replaceAsPlanned(bids.planReplacing(same, false), false, Progress.NONE));
         assertThat(replaced).extracting(OwnBid::describe).containsExactly("acknowledged");
-        assertThat(json("bid list").findValuesAsText("state")).containsExactly("acknowledged", "replaced");
+        assertThat(replaced).extracting(OwnBid::amount).containsExactly(new Money(10_000));
+        assertThat(json("bid list").findValuesAsText("state")).containsExactly("replaced", "replaced", "acknowledged");
     }
 
     @Test

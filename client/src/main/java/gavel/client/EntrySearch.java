@@ -87,6 +87,22 @@ final class EntrySearch {
                         Thread::startVirtualThread);
     }
 
+    CompletableFuture<Boolean> findsAnyAt(int validator) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
+                        var _ = thread.<Integer>invokeAll(
+                                List.of(() -> list(validator)), LONGEST_STALL.toNanos(), TimeUnit.NANOSECONDS);
+                    } catch (InterruptedException e) {
+                        throw new CompletionException(e);
+                    }
+                    synchronized (found) {
+                        return !found.isEmpty();
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
     private FoundEntries search(List<Integer> order, CompletionService<Integer> listings) throws InterruptedException {
         long startNs = System.nanoTime();
         List<Throwable> failures = new ArrayList<>();

@@ -317,6 +317,12 @@ public final class Reader {
         return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start();
     }
 
+    /** Whether one validator shows an entry of the account that is not among these. A liar can hide one, and forge none. */
+    public CompletableFuture<Boolean> hasOtherEntries(
+            int validator, Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).findsAnyAt(validator);
+    }
+
     /**
      * One account. {@code key} is its present one, or the exchange's. What is held lies between honest validators' views.
      * If too few answer to show that, it may be lower but never higher, which would stop the trader's bids at the check

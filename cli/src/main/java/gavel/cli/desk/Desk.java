@@ -67,6 +67,8 @@ final class Desk {
     /** @param unknown the account's bids that its folder lacks */
     record Stored(List<OwnBid> bids, List<UnknownBid> unknown, Remarks remarks) {}
 
+    record Glance(int validator) {}
+
     record Won(Digest slot, String lot, Money price) {}
 
     record Sending(int done, int total) {
@@ -147,6 +149,12 @@ final class Desk {
         return new Stored(bids.refresh(Progress.NONE), bids.unknownBids(), bids.remarks());
     }
 
+    /** What it finds shows in {@link #stored}. */
+    Glance glance(Digest auction, Glance glance) {
+        bids(auction).glance(glance.validator());
+        return glance;
+    }
+
     List<Won> winnings(Digest auction) {
         return trader.winnings(auctions.get(auction)).stream()
                 .flatMap(lot -> lot.winner().stream().map(offer -> new Won(offer.slot(), lot.lot(), offer.amount())))
@@ -199,9 +207,12 @@ final class Desk {
         List<BidName> names = withdrawals.slots().stream()
                 .map(slot -> BidName.of(slot.toString()))
                 .toList();
-        var _ = names.size() == 1
-                ? bids(auction).withdraw(names, Progress.NONE)
-                : sendMany(auction, progress -> bids(auction).withdraw(names, progress));
+        var _ = bids(auction).withdraw(names, Progress.NONE);
+        return stored(auction);
+    }
+
+    Stored withdrawAll(Digest auction, ConfirmedChanges confirmed) {
+        var _ = sendMany(auction, progress -> bids(auction).withdrawAsPlanned(confirmed.changes(), progress));
         return stored(auction);
     }
 

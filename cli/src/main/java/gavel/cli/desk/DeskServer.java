@@ -73,6 +73,7 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "end"), http -> desk.end(auction(http)));
         serve(router.get(AUCTION + "bids"), http -> desk.stored(auction(http)));
         serve(router.post(AUCTION + "refresh"), http -> desk.refresh(auction(http)));
+        serve(router.post(AUCTION + "glance"), http -> desk.glance(auction(http), body(http, Desk.Glance.class)));
         serve(router.get(AUCTION + "winnings"), http -> desk.winnings(auction(http)));
         serve(router.get(AUCTION + "offer"), http -> desk.offer(auction(http)));
         serve(
@@ -102,6 +103,9 @@ final class DeskServer implements AutoCloseable {
         serve(
                 router.post(AUCTION + "replace-all"),
                 http -> desk.replaceAll(auction(http), body(http, Desk.ConfirmedChanges.class), force(http)));
+        serve(
+                router.post(AUCTION + "withdraw-all"),
+                http -> desk.withdrawAll(auction(http), body(http, Desk.ConfirmedChanges.class)));
 
         Answer tooLarge = Answer.problem(413, "The file is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         return router.errorHandler(413, tooLarge::send);

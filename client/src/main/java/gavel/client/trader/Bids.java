@@ -181,7 +181,10 @@ public final class Bids {
 
     /** Replaces many bids, and returns the new ones. If any has a mistake, none is sent. */
     public List<OwnBid> replace(List<Repricing> repricings, boolean force, Progress progress) {
-        Changes.Made made = changes.replace(repricings, force, progress);
+        return replaced(repricings, changes.replace(repricings, force, progress));
+    }
+
+    private List<OwnBid> replaced(List<Repricing> repricings, Changes.Made made) {
         return store.locked(() -> IntStream.range(0, repricings.size())
                 .mapToObj(i -> made.isOvertaken(i)
                         ? Views.overtaken(repricings.get(i), made.changes().get(i))
@@ -189,21 +192,18 @@ public final class Bids {
                 .toList());
     }
 
-    /** Makes the changes of a plan. A repeat is left out if it would undo a change that this folder has made since. */
+    /**
+     * Makes every change of a plan, repeats too. It compares first, and sends none if any copy of the folder is then known to
+     * have changed one of the bids since.
+     */
     public List<OwnBid> replaceAsPlanned(List<PlannedChange> plan, boolean force, Progress progress) {
-        List<Repricing> repricings = store.locked(() -> plan.stream()
-                .filter(change -> !change.repeat() || !isChangedSince(change.slot()))
-                .map(Repricing::of)
-                .toList());
-        return replace(repricings, force, progress);
+        List<Repricing> repricings = plan.stream().map(Repricing::of).toList();
+        return replaced(repricings, changes.replaceAsPlanned(plan, repricings, force, progress));
     }
 
-    private boolean isChangedSince(Digest slot) {
-        return store.families()
-                .find(slot.toString())
-                .changesAfter(slot)
-                .findAny()
-                .isPresent();
+    /** The same for a plan of withdrawals. */
+    public Withdrawn withdrawAsPlanned(List<PlannedChange> plan, Progress progress) {
+        return withdrawn(changes.withdrawAsPlanned(plan, progress));
     }
 
     /** Makes every check that {@link #replace} would. It seals nothing. */
@@ -304,7 +304,15 @@ public final class Bids {
         return stored();
     }
 
-    /** The same as the store has them, without the cluster. */
+    /**
+     * Asks one validator for entries that the folder lacks, and compares with a quorum if it has any. That is cheap enough to
+     * do every few seconds, but proves nothing if there are none.
+     */
+    public void glance(int validator) {
+        comparisons.glance(validator);
+    }
+
+    /** Every bid that this folder sealed, as the store has them, without the cluster. */
     public List<OwnBid> stored() {
         return views.where(store::isOwnBid);
     }

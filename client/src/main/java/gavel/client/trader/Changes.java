@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /**
  * Replaces and withdraws bids so that the trader's latest instruction stands. Hold no lock.
  *
- * <p>A change is sent at once, since asking first would delay it, and stop it while the quorum is lost. Its revision
+ * <p>Unless it answers a preview, a change is sent at once, since asking first would delay it, and stop it while the quorum is lost. Its revision
  * follows the clock, and may still be too low beside another copy's. So the folder is compared with the cluster meanwhile,
  * and the change is sealed again if need be. It is confirmed only once it has both a receipt and a whole comparison.
  */
@@ -44,7 +44,38 @@ record Changes(
 
     Made replace(List<Repricing> repricings, boolean force, Progress progress) {
         List<BidName> names = repricings.stream().map(Repricing::bid).toList();
-        List<Target> found = find(names, Family::isWithdrawn);
+        return replace(names, find(names, Family::isWithdrawn), repricings, force, progress);
+    }
+
+    Made replaceAsPlanned(List<Bids.PlannedChange> plan, List<Repricing> repricings, boolean force, Progress progress) {
+        return replace(List.of(), findAsPlanned(plan), repricings, force, progress);
+    }
+
+    Made withdrawAsPlanned(List<Bids.PlannedChange> plan, Progress progress) {
+        return change(List.of(), renewing(findAsPlanned(plan)), this::withdrawing, progress);
+    }
+
+    /** Compares first, and throws {@link Mistakes} if a bid is no longer as the plan showed it. */
+    private List<Target> findAsPlanned(List<Bids.PlannedChange> plan) {
+        List<Target> bids = find(
+                plan.stream()
+                        .map(change -> BidName.of(change.slot().toString()))
+                        .toList(),
+                _ -> false);
+        dispatch.comparisons().asTimeAllows();
+        List<String> mistakes = store.locked(() -> IntStream.range(0, plan.size())
+                .mapToObj(i -> revisions.outdated(
+                        store.families().of(bids.get(i).bid()),
+                        plan.get(i).slot(),
+                        plan.get(i).to()))
+                .flatMap(Optional::stream)
+                .toList());
+        Mistakes.throwIfAny(Bids.NOTHING_SENT, mistakes);
+        return bids;
+    }
+
+    private Made replace(
+            List<BidName> names, List<Target> found, List<Repricing> repricings, boolean force, Progress progress) {
         askForReceipts(found, repricings);
         return change(names, renewing(found), bids -> replacing(bids, repricings, force), progress);
     }

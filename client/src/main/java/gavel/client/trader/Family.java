@@ -278,12 +278,13 @@ final class Family {
         return a.revision() > 0 && a.revision() == b.revision() && a.original().equals(b.original());
     }
 
-    /** This folder's replacements and withdrawals that take precedence over this slot. */
+    /** The other bids and withdrawals that any copy has put in this slot's place. */
     Stream<Sealed> changesAfter(Digest slot) {
-        return members().stream()
+        List<Sealed> since = members().stream()
                 .dropWhile(entry -> !entry.slot().equals(slot))
-                .skip(1)
-                .filter(entry -> !store.isFound(entry) && !store.isAffirmation(entry));
+                .map(store::affirmed)
+                .toList();
+        return since.stream().filter(entry -> !entry.equals(since.getFirst()));
     }
 
     /** Whether this folder has sealed a later instruction. */

@@ -10,7 +10,7 @@ import java.util.Optional;
  * A new amount for a standing bid.
  *
  * @param deposit empty to keep the bid's
- * @param shown the bid's latest entry when the change was previewed. If the folder has changed it since, it is a mistake
+ * @param shown the bid's latest entry when the change was previewed. If it has been changed since, it is a mistake
  */
 public record Repricing(BidName bid, Money amount, Optional<Money> deposit, Optional<Digest> shown) {
     /** A file of new bids with its amounts edited is such a file. */

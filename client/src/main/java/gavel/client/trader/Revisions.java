@@ -6,6 +6,7 @@ import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Sealing.Step;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Change;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,8 @@ record Revisions(BidStore store) {
                     && meant.wish().amount().equals(repricing.amount())
                     && meant.deposit().equals(repricing.deposit().orElse(old.deposit()));
             Optional<Sealed> later = overtaker(bids.get(i));
+            Optional<String> outdated =
+                    repricing.shown().flatMap(shown -> outdated(family, shown, Optional.of(repricing.amount())));
             if (later.isPresent()) {
                 steps.add(new Sealing.Overtaken(later.get()));
             } else if (family.isWithdrawn() || Family.isLastPossible(last) || wouldDouble(old)) {
@@ -71,9 +74,8 @@ record Revisions(BidStore store) {
                                 .bid()
                                 .mistake(
                                         "the bid is held back, since another copy of the folder may have placed one on its lot: withdraw it"));
-            } else if (isOutdated(family, repricing)) {
-                mistakes.add(
-                        "the bid on " + old.wish().lot() + " has been changed since the preview: preview it again");
+            } else if (outdated.isPresent()) {
+                mistakes.add(outdated.get());
             } else if (same && store.isOwnBid(last) && isRepeatable(last, bids.get(i))) {
                 steps.add(new Sealing.Repeat(last));
                 raisesCents.add(Math.max(0, last.deposit().cents() - family.heldCents()));
@@ -124,12 +126,18 @@ record Revisions(BidStore store) {
                 && !(target.renews() && last.revision() < target.given().revision());
     }
 
-    /** Whether the folder has made another change than this one since its preview. */
-    private boolean isOutdated(Family family, Repricing repricing) {
-        return repricing.shown().stream()
-                .flatMap(family::changesAfter)
-                .anyMatch(
-                        entry -> entry.isWithdrawal() || !entry.wish().amount().equals(repricing.amount()));
+    /**
+     * The mistake, if any copy has made another change since the preview than the one that it showed.
+     *
+     * @param to empty for a withdrawal
+     */
+    Optional<String> outdated(Family family, Digest shown, Optional<Money> to) {
+        return family.changesAfter(shown)
+                .filter(entry -> to.isEmpty()
+                        ? !entry.isWithdrawal()
+                        : !store.isOwnBid(entry) || !entry.wish().amount().equals(to.get()))
+                .findFirst()
+                .map(entry -> "the bid on " + entry.wish().lot() + " has a change that the preview did not show");
     }
 
     /** One step for each bid. */
