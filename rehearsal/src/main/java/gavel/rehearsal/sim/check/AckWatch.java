@@ -156,8 +156,10 @@ final class AckWatch {
                             .orElseThrow()
                             .aimFor(claim.stampNs())
                     == claim.stampNs();
+            // A certificate's stamp is acked by the vote clock, and can equal an aim by chance.
             STAMPS_FOLLOW_HONEST_CLOCKS.require(
-                    !isAim || claim.stampNs() <= from.latestWallNs(), () -> what + " is ahead of its clock");
+                    !isAim || claim.stampNs() <= from.latestWallNs() || lanes.isTimeOfAVote(shard, claim),
+                    () -> what + " is ahead of its clock");
             lanes.requireTrueTime(from, claim.stampNs());
         }
         Set<Signer> votes = acks.computeIfAbsent(claim, _ -> new LinkedHashSet<>());

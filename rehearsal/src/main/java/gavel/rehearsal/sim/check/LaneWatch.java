@@ -53,7 +53,7 @@ final class LaneWatch {
         final Map<Integer, Long> firstHeardNs = new HashMap<>();
         final Set<Signer> votes = new LinkedHashSet<>();
         final BitSet timelyVoters = new BitSet();
-        long earliestVoteNs = Long.MAX_VALUE;
+        final Set<Long> voteTimesNs = new HashSet<>();
 
         Watched(Batch batch) {
             this.batch = batch;
@@ -127,9 +127,19 @@ final class LaneWatch {
 
     /** Requires that a certificate could give a batch that stamp, and an honest clock has been there. */
     void requireTrueStamp(int shard, Claim claim, String what) {
-        Watched watched = batches.get(certifiable.get(new Place(shard, claim.lane(), claim.number())));
-        REVEALED_WAS_CERTIFIED_IN_TIME.require(watched != null, () -> what + " has no quorum of votes");
-        requireTrueStamp(Objects.requireNonNull(watched), claim.stampNs(), what);
+        Optional<Watched> watched = claimed(shard, claim);
+        REVEALED_WAS_CERTIFIED_IN_TIME.require(watched.isPresent(), () -> what + " has no quorum of votes");
+        requireTrueStamp(watched.orElseThrow(), claim.stampNs(), what);
+    }
+
+    /** Says whether an honest vote for the batch has exactly that time, as the stamp of a certificate may. */
+    boolean isTimeOfAVote(int shard, Claim claim) {
+        return claimed(shard, claim).orElseThrow().voteTimesNs.contains(claim.stampNs());
+    }
+
+    private Optional<Watched> claimed(int shard, Claim claim) {
+        return Optional.ofNullable(certifiable.get(new Place(shard, claim.lane(), claim.number())))
+                .map(batches::get);
     }
 
     /** Requires that at most n - q of the shard's sound disks lack a batch that can have a certificate. */
@@ -183,7 +193,8 @@ final class LaneWatch {
         REVEALED_WAS_CERTIFIED_IN_TIME.require(
                 stampNs < sale.listing().closeNs(), () -> what + " is stamped after the close");
         REVEALED_WAS_CERTIFIED_IN_TIME.require(
-                stampNs >= watched.earliestVoteNs, () -> what + " is stamped before any honest vote for it");
+                watched.voteTimesNs.stream().anyMatch(timeNs -> timeNs <= stampNs),
+                () -> what + " is stamped before any honest vote for it");
     }
 
     /** Requires that some honest clock has come near this time. */
@@ -247,7 +258,7 @@ final class LaneWatch {
         for (Watched next = batches.get(voted.digest());
                 next != null;
                 next = batches.get(next.batch.header().parent())) {
-            next.earliestVoteNs = Math.min(next.earliestVoteNs, vote.timeNs());
+            next.voteTimesNs.add(vote.timeNs());
             if (timely && next.firstHeardNs.getOrDefault(vote.validator(), Long.MAX_VALUE) <= voter.decidedAtNs()) {
                 next.timelyVoters.set(vote.validator());
             }
