@@ -39,3 +39,13 @@ Only a postponement that had listed something was looked for, whereas `cancel` a
 `oneThatCameTooLateLeavesTheNextAuctionOfThatNameAlone` and the case after it show both.
 
 **Cost.** An exchange that uses a name again must give the id to postpone, as it had to for `cancel`.
+
+## One command cancelled two auctions
+
+The same tester's `postpone`, with a date, got only as far as its cancellation. Another with the same reason and another date listed the new auction. The first one's repeat then cancelled that too, with its bid.
+
+Before it cancels, the command now notes which auction it means, under a keyed digest of its words. A repeat that finds another auction needs `--id`. That costs one small file.
+`oneThatAnotherPostponementOvertookDoesNotCancelTwice` shows it.
+
+**What stays open.** Without that note, as in another folder, the ledger and the command are exactly those of one whole postponement and then a second with a date. 2.0.0's manual tells the exchange to postpone again in just that way,
+so it must go through. A cancellation that carried the digest into the ledger would narrow this, and was not built. It would not end it, since the first attempt may reach no validator. `norFromAnotherFolder` is expected to fail.

@@ -19,6 +19,8 @@ import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +36,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Postponing an auction, and bidding again. */
 class PostponeTest extends Market {
@@ -123,6 +126,52 @@ class PostponeTest extends Market {
                 .path("auction")
                 .asText();
         ok("exchange cancel %s --reason Done", made);
+    }
+
+    @Test
+    void oneThatAnotherPostponementOvertookDoesNotCancelTwice() throws IOException {
+        assertThat(repeatOvertaken("monsoon", "lots").err()).contains("nothing was changed", "could be a repeat");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without its note, it is the very command that postpones a second time",
+            withExceptions = AssertionError.class)
+    void norFromAnotherFolder() throws IOException {
+        Files.createDirectory(folder.resolve("elsewhere"));
+        assertThat(repeatOvertaken("typhoon", "elsewhere/lots").err()).contains("nothing was changed");
+    }
+
+    private Ran repeatOvertaken(String auction, String repeatsFile) throws IOException {
+        open(auction);
+        Path lots = file("lots", LOTS);
+        Instant later = Instant.now().plusSeconds(10_800);
+        String postpone = "exchange postpone %s --name " + name + " --close %s --reason Rain";
+        cutShortAfterItsCancellation(postpone.formatted(lots, later));
+        ok(postpone, lots, later.minusSeconds(3600));
+        Ran repeat = run(postpone, file(repeatsFile, LOTS), later);
+        ok("exchange cancel %s --reason Done", name);
+        return repeat;
+    }
+
+    /** It fails as it says that it has cancelled. */
+    private void cutShortAfterItsCancellation(String postpone) {
+        String[] args = "%s --cluster %s --key %s"
+                .formatted(
+                        postpone,
+                        cluster.folder().clusterFile(),
+                        cluster.folder().exchangeKeyFile())
+                .split(" ");
+        PrintWriter failing = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void println(String line) {
+                if (line.startsWith("Cancelled")) {
+                    throw new IllegalArgumentException("cut short");
+                }
+            }
+        };
+        var _ = Gavel.commandLine(args).setErr(failing).execute(args);
+        assertThat(auction().hasEnded()).isTrue();
     }
 
     @Test

@@ -204,6 +204,10 @@ final class AuctionOrders {
                 if (fromNow) {
                     refuseARepeat(client, listing, reserves);
                 }
+                Digest words = notes().postponement(listing, fromNow, reserves, reason);
+                if (meant == null && !notes().aimOf(words).orElse(old.id()).equals(old.id())) {
+                    throw couldBeARepeat("that was given here for an earlier " + old.name(), old);
+                }
                 if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
                     throw refusal(
                             client,
@@ -214,6 +218,7 @@ final class AuctionOrders {
                 AddedLots.objection(client, all, old, listing.lots().size()).ifPresent(why -> {
                     throw refusal(client, why);
                 });
+                notes().keepAim(words, old.id());
                 if (cancel(client, old, reason)) {
                     note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
                 } else if (fromNow) {
@@ -237,24 +242,30 @@ final class AuctionOrders {
         }
 
         private void refuseUnlessMeant(Client client, List<AuctionInfo> all, AuctionInfo old, Listing listing) {
-            String advice = "To postpone the %s whose close is set for %s, give --id %s"
-                    .formatted(old.name(), Words.time(old.closeNs()), old.id());
             if (meant == null) {
                 earlierMeaning(client, all, listing)
                         .map(first -> "for the %s whose close was set for %s"
                                 .formatted(first.name(), Words.time(first.closeNs())))
                         .or(() -> Optional.of("from before the handover").filter(_ -> isInherited(client, old.name())))
                         .ifPresent(which -> {
-                            throw new IllegalArgumentException(
-                                    "nothing was changed: this command could be a repeat of one %s. %s"
-                                            .formatted(which, advice));
+                            throw couldBeARepeat(which, old);
                         });
             } else if (!meant.equals(old.id().toString())) {
                 throw refusal(
                         client,
                         "nothing was changed: that id is not the latest auction of this name, so this command may have"
-                                + " taken effect already. " + advice);
+                                + " taken effect already. " + advice(old));
             }
+        }
+
+        private static IllegalArgumentException couldBeARepeat(String which, AuctionInfo old) {
+            return new IllegalArgumentException(
+                    "nothing was changed: this command could be a repeat of one %s. %s".formatted(which, advice(old)));
+        }
+
+        private static String advice(AuctionInfo old) {
+            return "To postpone the %s whose close is set for %s, give --id %s"
+                    .formatted(old.name(), Words.time(old.closeNs()), old.id());
         }
 
         /** An earlier auction that this command may have failed to postpone: it was held, or was only cancelled. */

@@ -1,6 +1,7 @@
 package gavel.cli.exchange;
 
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.file.DurableFiles;
 import gavel.wire.Digest;
@@ -15,11 +16,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What the ledger does not keep of the commands that listed auctions from one folder. Without a note a command is taken
- * for a repeat sooner, never later, so one may be lost.
+ * What the ledger does not keep of the commands that listed auctions from one folder. Without a listing's note a
+ * command is taken for a repeat sooner. Without that of its aim, one that never listed anything passes for a new one.
  */
 public final class ListingNotes {
     private static final Domain RESERVES = new Domain("noted-reserves");
+    private static final Domain POSTPONEMENT = new Domain("noted-postponement");
 
     /**
      * How one auction was listed.
@@ -42,22 +44,41 @@ public final class ListingNotes {
     }
 
     void keep(Digest auction, Optional<String> reason, List<Money> reserves) {
-        try {
-            DurableFiles.writeSecret(file(auction), Wire.encode(new Note(reason, digest(auction, reserves))));
-        } catch (UncheckedIOException _) {
-            // The auction is listed by now, so a folder that is read-only must not fail the command.
-        }
+        write(auction + ".note", new Note(reason, digest(auction, reserves)));
     }
 
     Optional<Note> of(Digest auction) {
+        return read(auction + ".note", Note.class);
+    }
+
+    /** The same for each attempt at one postponement. A close that counts from now is no part of it. */
+    Digest postponement(Listing listing, boolean fromNow, List<Money> reserves, String reason) {
+        Listing lasting = fromNow ? new Listing(listing.name(), 1, listing.lots()) : listing;
+        return digest(POSTPONEMENT.hash(lasting, reason), reserves);
+    }
+
+    /** Notes the auction that a postponement is about to cancel. */
+    void keepAim(Digest postponement, Digest auction) {
+        write(postponement + ".aim", auction);
+    }
+
+    Optional<Digest> aimOf(Digest postponement) {
+        return read(postponement + ".aim", Digest.class);
+    }
+
+    private void write(String name, Object value) {
         try {
-            return Optional.of(Wire.decode(Note.class, Files.readAllBytes(file(auction))));
-        } catch (IOException | MalformedException _) {
-            return Optional.empty();
+            DurableFiles.writeSecret(folder.resolve(name), Wire.encode(value));
+        } catch (UncheckedIOException _) {
+            // A folder that is read-only must not fail the command.
         }
     }
 
-    private Path file(Digest auction) {
-        return folder.resolve(auction + ".note");
+    private <T> Optional<T> read(String name, Class<T> type) {
+        try {
+            return Optional.of(Wire.decode(type, Files.readAllBytes(folder.resolve(name))));
+        } catch (IOException | MalformedException _) {
+            return Optional.empty();
+        }
     }
 }
