@@ -74,6 +74,26 @@ class WindowTest extends OnScriptedCluster {
     }
 
     @Test
+    void anEntryThatIsLeftOverDoesNotKeepThePlacesOfThoseWithReceipts() {
+        Entries sound = request(bid(BIDDER)).slice(1, REQUEST_ENTRIES);
+        Entries unfunded = bid(BIDDER);
+        Answers.Answer refusal = new Answers.Refused(Reason.INSUFFICIENT_FUNDS, 0);
+        Answers receipts = servers.receipts(Digest.ZERO, 1, sound, QUORUM);
+        client.keeps = request -> request.entries().equals(unfunded);
+        client.script = _ -> new Answers(
+                receipts.certificates(),
+                Stream.concat(receipts.answers().stream(), Stream.of(refusal)).toList());
+
+        List<CompletableFuture<Fate>> firsts = IntStream.range(0, 2 * REQUESTS_IN_THE_WINDOW)
+                .mapToObj(_ -> client.sendTogether(Entries.concat(List.of(sound, unfunded)))
+                        .getFirst())
+                .toList();
+        client.runMs(1_000);
+
+        assertThat(firsts).allMatch(fate -> fate.getNow(new Fate.Unknown()) instanceof Fate.Acknowledged);
+    }
+
+    @Test
     void whatStillWaitsAtTheCloseGetsItsFate() {
         client.keeps = _ -> true;
         client.runMs(CLOSE_MS - 100 - client.nowMs());

@@ -383,6 +383,7 @@ public final class Delivery {
                 }
             });
         }
+        place.shrinkTo(parcels.countWithoutFate());
     }
 
     /**

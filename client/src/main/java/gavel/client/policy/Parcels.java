@@ -59,6 +59,11 @@ final class Parcels {
         return open;
     }
 
+    /** How many of those have no fate by now. */
+    int countWithoutFate() {
+        return (int) open.stream().filter(parcel -> !parcel.fate().isDone()).count();
+    }
+
     void mayHaveBeenTaken() {
         maybeTaken = true;
     }

@@ -20,8 +20,8 @@ final class Window {
     /** One delivery's claim to a part of the window. */
     final class Place {
         private final Line line;
-        private final int entries;
         private final Runnable onTurn;
+        private int entries;
         private boolean held;
 
         Place(Line line, int entries, Runnable onTurn) {
@@ -49,6 +49,13 @@ final class Window {
             } else {
                 lines.computeIfPresent(line, (_, places) -> places.remove(this) && places.isEmpty() ? null : places);
             }
+        }
+
+        /** Keeps only so much of its part. One entry can take seconds longer than the rest of its request. */
+        void shrinkTo(int left) {
+            free += held ? entries - left : 0;
+            entries = left;
+            callNext();
         }
 
         private void hold() {
