@@ -6,10 +6,11 @@
 
 **Cause.** A command first asks which auction is meant. With too few answers it stopped before it had stored anything, and did not say so.
 
-**Fix.** The withdrawal is then stored in the one auction of the folder that fits and is not known to have ended (`Offline`). If there is no such auction or bid, the command says that nothing was stored.
+**Fix.** The withdrawal is then stored in the one auction of the folder that fits, unless it is known to have ended (`Offline`). If there is no such auction or bid, the command says that nothing was stored.
 So does `bid replace`: without the listing an amount cannot be checked for slips, and a desk would later send it unasked.
 
 **What lost.** A first draft took that auction for open and carried on. If the validators came back meanwhile, it could report success from an old listing.
+The second passed over ended auctions of the name, and another independent model tester had the repeat of yesterday's withdrawal take out today's bid. The folder cannot always tell held from cancelled, so with several the command now asks for the id.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It remembers the part that the folder cannot account for, and adds the folder's deposits to that. Entries that it finds afterwards are taken off that part, or a restored folder would count them twice.
 
-**Cost.** None.
+Another tester then showed that a bid which the other copy had withdrawn hid what that copy had put down elsewhere. So the answer is no longer reused once any entry has been found since.
 
-**Test.** `LongLivedBidsTest.itsOwnDepositsComeOnTopOfAnotherCopysInAnotherAuction` and the case after it.
+**Cost.** One more read of the account after a find.
+
+**Test.** `LongLivedBidsTest.itsOwnDepositsComeOnTopOfAnotherCopysInAnotherAuction` and the two cases after it.

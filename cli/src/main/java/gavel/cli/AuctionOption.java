@@ -45,6 +45,11 @@ public final class AuctionOption {
      */
     public AuctionInfo meant(Client client, Trader trader) {
         AuctionInfo auction = open(client);
+        if (auction.hasEnded()) {
+            ClusterAction.handedOver(client).ifPresent(warning -> {
+                throw new Failure(Exit.FAILED, "nothing was sent: this " + auction.name() + " has ended. " + warning);
+            });
+        }
         if (!isOpen(auction) || auction.id().toString().equals(name)) {
             return auction;
         }

@@ -1,7 +1,10 @@
 package gavel.cli;
 
 import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.Network;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 
 /** A command that talks to the cluster. */
@@ -15,6 +18,18 @@ public abstract class ClusterAction extends Action {
     protected final Exit run() throws Exception {
         try (Network network = new Network(cluster.read())) {
             return run(network.client());
+        }
+    }
+
+    /** What to tell a trader whose cluster file is the old one. A cluster that cannot say is taken to be current. */
+    protected static Optional<String> handedOver(Client client) {
+        try {
+            return Futures.await(client.reader().successor())
+                    .map(
+                            _ ->
+                                    "This cluster has handed over, so later auctions, also of the same name, need the new cluster file.");
+        } catch (ClusterException _) {
+            return Optional.empty();
         }
     }
 

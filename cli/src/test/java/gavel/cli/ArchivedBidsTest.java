@@ -20,6 +20,7 @@ class ArchivedBidsTest extends Market {
         ok("bid place north 200");
         ok("auction results --wait");
         ok("exchange settlement");
+        ok("exchange change-key old %s", json("account new-key").path("key").asText());
         List<Node> nodes = new ArrayList<>();
         try {
             for (Path config : archiveEverywhere()) {
@@ -29,6 +30,10 @@ class ArchivedBidsTest extends Market {
             assertThat(ran.out()).contains("200.00", "1 acknowledged");
             assertThat(ran.err()).contains("as last stored", "archived");
             assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+            Ran receipt = onceCurrent(
+                    () -> run("bid receipt north --out %s", folder.resolve("receipt.json")),
+                    it -> it.exit() == Exit.UNAVAILABLE.code());
+            assertThat(receipt.err()).contains("archived").doesNotContain("another key");
         } finally {
             nodes.forEach(Node::close);
         }

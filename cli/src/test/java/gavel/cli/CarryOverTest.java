@@ -45,10 +45,16 @@ class CarryOverTest extends Market {
         assertThat(ok("bid again")).contains("north").doesNotContain("east");
         assertThat(weather.withoutValidators(() -> run("bid replace north 90")).err())
                 .contains("nothing was stored");
-        assertThat(weather.withoutValidators(() -> run("bid withdraw south")).err())
+        Object id = auction().id();
+        // The folder cannot tell that the first of the name was not held, so this could be a repeat for that one.
+        assertThat(weather.withoutValidators(() -> run("bid withdraw north")).err())
+                .contains("nothing was stored", "--auction " + id);
+        assertThat(weather.withoutValidators(() -> run("bid withdraw south --auction %s", id))
+                        .err())
                 .contains("nothing was stored");
+        assertThat(withBids(Bids::hasUnfinished)).isFalse();
         Path north = file("north", "lot\nnorth\n");
-        assertThat(weather.withoutValidators(() -> run("bid withdraw --file %s", north))
+        assertThat(weather.withoutValidators(() -> run("bid withdraw --file %s --auction %s", north, id))
                         .err())
                 .contains("stored in the folder");
         postpone(THREE);
@@ -139,6 +145,19 @@ class CarryOverTest extends Market {
         run("bid again --account %s", old);
         assertThat(json("bid list --account %s", old).findValuesAsText("amount"))
                 .containsExactly("90.00");
+    }
+
+    @Test
+    void norAnAmountThatALowerBidInAListingBetweenTookThePlaceOf() throws IOException {
+        open("between");
+        Path old = copy();
+        ok("bid place north 190");
+        postpone(LOTS);
+        ok("bid place north 90");
+        postpone(LOTS);
+        assertThat(refused("bid place north 190")).contains("190.00 was changed before");
+        assertThat(refused("bid place north 190 --account %s", old)).contains("old copy");
+        assertThat(json("bid again").findValuesAsText("amount")).containsExactly("90.00");
     }
 
     @Test

@@ -267,6 +267,19 @@ class HeldChangeTest extends Market {
     }
 
     @Test
+    void butThisFoldersOwnCountedChangeThatArrivesLateOvertakesNoLaterOne() throws IOException {
+        Path standby = standby("upgraded");
+        Change counted = Change.first(withBids(Bids::stored).getFirst().slot());
+        Entries held = storeUnsent(
+                Wish.of("north", new Money(19_000), Optional.of(new Money(50_000)), ""), 0, Optional.of(counted));
+        weather.withoutQuorum(() ->
+                given(RECENTLY, bids -> bids.withdraw(List.of(BidName.of("north")), Progress.NONE)));
+        deliver(held);
+        assertThat(withBids(HeldChangeTest::resend).hasUnfinished()).isFalse();
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
     void aCommandThatWasHeldUpDoesNotSealItselfAgainOverALaterChange() throws IOException {
         Path standby = standby("frozen");
         ok("bid withdraw north --account %s", standby);

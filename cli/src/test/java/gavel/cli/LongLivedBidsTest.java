@@ -73,6 +73,8 @@ class LongLivedBidsTest extends Market {
         open("shared");
         ok("exchange list %s --name beside --close +1h", file("lots", LOTS));
         ok("bid place south 200 --deposit 6000 --auction beside --account %s", copy());
+        // This waits until the validators have counted it.
+        ok("account show");
         withBids(bids -> {
             bids.place(withDeposit("north", 3_000), false, Progress.NONE);
             return assertThatThrownBy(() -> bids.place(withDeposit("south", 3_000), false, Progress.NONE))
@@ -86,8 +88,27 @@ class LongLivedBidsTest extends Market {
     void butAnotherCopysDepositThatItThenFindsIsCountedOnce() throws Exception {
         open("once");
         ok("bid place south 200 --deposit 6000 --account %s", copy());
+        ok("account show");
         ok("bid place north 200 --deposit 4000 --force");
         ok("exchange cancel once --reason Done");
+    }
+
+    @Test
+    void aWithdrawalThatItFindsFreesNothingThatTheOtherCopyHasSpentAgain() throws Exception {
+        open("moved");
+        ok("exchange list %s --name onto --close +1h", file("lots", LOTS));
+        ok("bid place south 200 --deposit 6000");
+        Path other = copy();
+        ok("bid withdraw south --account %s", other);
+        ok("bid place south 200 --deposit 6000 --auction onto --account %s", other);
+        ok("account show");
+        withBids(bids -> {
+            assertThat(bids.plan(WISHES, true)).hasSize(1);
+            return assertThatThrownBy(() -> bids.place(withDeposit("north", 5_000), true, Progress.NONE))
+                    .hasMessageContaining("has 4000.00 free");
+        });
+        ok("exchange cancel moved --reason Done");
+        ok("exchange cancel onto --reason Done");
     }
 
     private static List<Wish> withDeposit(String lot, int euros) {

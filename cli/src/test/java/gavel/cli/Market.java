@@ -159,7 +159,11 @@ abstract class Market {
 
     /** Leaves an entry in the store that no validator has seen. The wish must give its deposit. */
     Entries storeUnsent(Wish wish, int lot, Optional<Change> change) throws IOException {
-        Path store = Files.createDirectories(storeFile(1).getParent());
+        return storeUnsent(folder.resolve(name), wish, lot, change);
+    }
+
+    Entries storeUnsent(Path account, Wish wish, int lot, Optional<Change> change) throws IOException {
+        Path store = Files.createDirectories(storeOf(account));
         Digest auction = Digest.fromHex(store.getFileName().toString());
         Sealer.Bidder bidder = new Sealer.Bidder(
                 AccountFolder.open(folder.resolve(name)).keys().getFirst(), 0);
@@ -167,7 +171,9 @@ abstract class Market {
                 new Sealer.Draft(bidder, lot, wish.amount(), wish.deposit().orElseThrow(), change);
         Entries entry = new Sealer(cluster.folder().cluster(), auction).bids(List.of(draft), new SecureRandom());
         BidStore.Sealed sealed = new BidStore.Sealed(entry.slot(auction, 0, 0), entry, wish);
-        store(storeFile(storeFiles() + 1), new BidStore.Change(List.of(sealed), List.of(), List.of()));
+        store(
+                store.resolve((filesIn(store) + 1) + ".bids"),
+                new BidStore.Change(List.of(sealed), List.of(), List.of()));
         return entry;
     }
 
@@ -188,10 +194,11 @@ abstract class Market {
     }
 
     Path storeFile(int number) {
-        return folder.resolve(name)
-                .resolve("bids")
-                .resolve(auction().id().toString())
-                .resolve(number + ".bids");
+        return storeOf(folder.resolve(name)).resolve(number + ".bids");
+    }
+
+    private Path storeOf(Path account) {
+        return account.resolve("bids").resolve(auction().id().toString());
     }
 
     Path lastStoreFile() throws IOException {
@@ -199,7 +206,11 @@ abstract class Market {
     }
 
     int storeFiles() throws IOException {
-        try (Stream<Path> files = Files.list(storeFile(1).getParent())) {
+        return filesIn(storeOf(folder.resolve(name)));
+    }
+
+    private static int filesIn(Path store) throws IOException {
+        try (Stream<Path> files = Files.list(store)) {
             return (int) files.filter(file -> file.toString().endsWith(".bids")).count();
         }
     }

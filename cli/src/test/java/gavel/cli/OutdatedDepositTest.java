@@ -57,6 +57,23 @@ class OutdatedDepositTest extends Market {
         isConfirmedOnlyWithFundsFor("3000.00");
     }
 
+    @Test
+    void aReplacementDoesNotInheritAnotherCopysRiseThatTheFundsDoNotCover() throws IOException {
+        Path newest = behind("heir", LOWERED, 500);
+        ok("bid replace south 2000");
+        ok("bid list --account %s", newest);
+        // Two validators can each take an entry before they have counted the other's.
+        storeUnsent(
+                newest,
+                Wish.of("north", new Money(10_000), Optional.of(new Money(800_000)), "more"),
+                0,
+                Optional.empty());
+        Ran ran = run("bid replace south 1500 --account %s", newest);
+        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(ran.err()).contains("exceed its funds by 1500.00");
+        assertThat(ok("bid replace south 90 --account %s", newest)).contains("deposit 1000.00: acknowledged");
+    }
+
     private void isConfirmedOnlyWithFundsFor(String raise) throws IOException {
         weather.withoutComparisons(() -> run("bid replace south 2000"));
         // Two validators can each take an entry before they have counted the other's.
@@ -71,12 +88,13 @@ class OutdatedDepositTest extends Market {
         assertThat(ok("bid replace south 2000")).contains("deposit 3000.00: acknowledged");
     }
 
-    private void behind(String account, String change, int eurosOnNorth) throws IOException {
+    private Path behind(String account, String change, int eurosOnNorth) throws IOException {
         open(account);
         ok("bid place south 190 --deposit 3000");
         Path newest = copy();
         ok(change + " --account %s", newest);
         ok("bid place north 100 --deposit %s --account %s", eurosOnNorth, newest);
+        return newest;
     }
 
     private static Bids resend(Bids bids) {

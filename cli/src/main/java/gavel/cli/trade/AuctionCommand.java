@@ -78,6 +78,9 @@ public final class AuctionCommand {
                     all,
                     "%s. The validators' clocks say %s."
                             .formatted(Words.count(all.size(), "auction"), Words.time(clockNs)));
+            if (all.stream().allMatch(AuctionInfo::hasEnded)) {
+                handedOver(client).ifPresent(this::note);
+            }
             return unlessOutOfDate(client);
         }
     }

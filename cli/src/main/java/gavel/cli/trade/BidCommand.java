@@ -194,6 +194,9 @@ public final class BidCommand {
                     rows,
                     summary);
             lacking(own).ifPresent(this::note);
+            if (auction.hasEnded()) {
+                handedOver(client).ifPresent(this::note);
+            }
             return exit;
         }
     }

@@ -157,7 +157,10 @@ abstract class Placing extends TraderAction {
                     .carryOver(Optional.ofNullable(from), consent())
                     .orElseThrow(() -> new Failure(
                             Exit.FAILED,
-                            "the account has no bids in a cancelled auction %s: name one with --from"
+                            (client.cluster().roster().epoch() > 1
+                                            ? "this cluster has no cancelled auction %s with bids of the account, and those from before the handover must be sent anew. "
+                                                    + "'gavel bid list' with the old cluster file shows what stood"
+                                            : "the account has no bids in a cancelled auction %s: name one with --from")
                                     .formatted(from == null ? auction.name() : from)));
             carried.leftOut().forEach(bid -> note(line(bid)));
             boolean missed = carried.leftOut().stream().anyMatch(CarryOver.LeftOut::missed);

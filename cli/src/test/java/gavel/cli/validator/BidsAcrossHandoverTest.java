@@ -50,15 +50,19 @@ class BidsAcrossHandoverTest {
         String exchange = admin.ok("exchange create-key @exchange.key").strip();
         start(1, "--name grid --exchange " + exchange);
         start(2, "--after @1/a/cluster.json");
-        Files.writeString(folder.resolve("money.csv"), "account,amount\nanna,1000\nboris,1000\n");
+        Files.writeString(folder.resolve("money.csv"), "account,amount\nanna,1000\nboris,1000\nclara,1000\n");
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,100\n");
-        for (String name : List.of("anna", "boris")) {
+        for (String name : List.of("anna", "boris", "clara")) {
             Files.writeString(folder.resolve("row.csv"), admin.ok("account create " + name + " --dir @" + name));
             admin.ok("exchange enrol @row.csv" + KEY + OLD);
         }
         admin.ok("exchange credit @money.csv --reference first" + KEY + OLD);
         admin.ok("exchange list @lots.csv --name daily --close +1h" + KEY + OLD);
         admin.ok(BID + " --auction daily" + OLD);
+        admin.ok("bid place north 90 --reference lowered --account @clara --auction daily" + OLD);
+        admin.ok("bid place north 80 --reference gone --further --account @clara --auction daily" + OLD);
+        admin.ok("bid replace lowered 30 --account @clara --auction daily" + OLD);
+        admin.ok("bid withdraw gone --account @clara --auction daily" + OLD);
         admin.ok("exchange cancel daily --reason Moving" + KEY + OLD);
         admin.ok("exchange list @lots.csv --name peak --close +1h" + KEY + OLD);
         postponePeak = "exchange postpone @lots.csv --name peak --reason Fault --close "
@@ -86,6 +90,25 @@ class BidsAcrossHandoverTest {
     @Test
     void norDoesTheRepeatOfACommandThatLeftNoTrace() {
         admin.refused("bid place north 20 --account @boris --auction daily" + NEXT, 2, "give --auction " + daily);
+    }
+
+    @Test
+    void whatWasTakenBackBeforeTheHandoverIsNotPlacedAgainUnasked() {
+        String where = " --account @clara --auction " + daily + NEXT;
+        admin.refused("bid place north 90 --reference lowered" + where, 2, "withdrawn or changed");
+        admin.refused("bid place north 80 --reference gone" + where, 2, "withdrawn or changed");
+        admin.refused("bid again" + where, 1, "before the handover");
+        admin.ok("bid place north 30 --reference lowered" + where);
+        admin.ok("bid place north 80 --reference gone --further --force" + where);
+    }
+
+    @Test
+    void theOldClustersAuctionDoesNotPassForItsNamesake() {
+        admin.refused("bid withdraw north --account @boris --auction daily" + OLD, 1, "has handed over");
+        assertThat(admin.gavel("bid list --account @boris --auction daily" + OLD)
+                        .notes())
+                .contains("has handed over");
+        assertThat(admin.gavel("auction list" + OLD).notes()).contains("has handed over");
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.function.ToLongFunction;
  *
  * @param endedAuctions those with bids in the folder that hold no deposits any more
  * @param elsewhere present if validators say that more is held than the folder can account for
+ * @param finds {@link Trader#finds} when that was worked out
  */
 record Access(
         SigningKey key,
@@ -26,7 +27,8 @@ record Access(
         Money funds,
         AccountInfo account,
         Set<Digest> endedAuctions,
-        Optional<Elsewhere> elsewhere) {
+        Optional<Elsewhere> elsewhere,
+        long finds) {
     /**
      * What other copies of the folder hold.
      *
@@ -47,6 +49,7 @@ record Access(
         Set<Digest> ended = new HashSet<>(trader.folder().auctions());
         AccountInfo account = trader.account();
         long foundCents = sum(trader, account, trader::foundCents);
+        long finds = trader.finds();
         long ownCents = sum(trader, account, trader::heldCents);
         if (account.balance().held().cents() > ownCents) {
             // They may have yet to count a withdrawal.
@@ -71,7 +74,7 @@ record Access(
         long heldCents = balance.held().cents();
         Optional<Elsewhere> elsewhere = Optional.of(new Elsewhere(heldCents, heldCents - ownCents, foundCents))
                 .filter(others -> others.cents() > 0);
-        return new Access(key, Futures.await(terms), admission.funds(), account, ended, elsewhere);
+        return new Access(key, Futures.await(terms), admission.funds(), account, ended, elsewhere, finds);
     }
 
     private static long sum(Trader trader, AccountInfo account, ToLongFunction<Digest> centsIn) {

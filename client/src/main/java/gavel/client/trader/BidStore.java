@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,7 @@ public final class BidStore {
     private @Nullable Families families;
     private long changes;
     private long foundCents;
+    private final AtomicLong finds = new AtomicLong();
     private boolean complete;
     private boolean metCancellation;
     private long caughtUpHold = -1;
@@ -220,6 +222,11 @@ public final class BidStore {
 
     int foundCount() {
         return found.size();
+    }
+
+    /** It grows with each entry that is found. This needs no lock. */
+    long finds() {
+        return finds.get();
     }
 
     /** The deposits of all the found entries, whether or not they stand. */
@@ -495,6 +502,7 @@ public final class BidStore {
             case Found entry -> {
                 if (sealed.putIfAbsent(entry.slot(), entry.asSealed()) == null) {
                     found.add(entry.slot());
+                    finds.incrementAndGet();
                     foundCents += entry.asSealed().deposit().cents();
                     // It may be the missing link between two families.
                     families = null;

@@ -97,7 +97,7 @@ public final class Bids {
         this.accesses = new Accesses(trader, stage);
         this.lookups = new Lookups(trader, auction.id(), shard, store, bidding);
         this.comparisons = new Comparisons(trader, stage, store, lookups);
-        this.courier = new Courier(store, bidding, accesses, comparisons, stage);
+        this.courier = new Courier(store, bidding, accesses, comparisons, lookups, stage);
         this.finder = new BidFinder(store, comparisons);
         Dispatch dispatch =
                 new Dispatch(trader, accesses, comparisons, store, new Sealing(bidding.sealer(), auction.id(), shard));

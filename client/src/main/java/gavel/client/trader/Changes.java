@@ -77,7 +77,13 @@ record Changes(
     private Made replace(
             List<BidName> names, List<Target> found, List<Repricing> repricings, boolean force, Progress progress) {
         askForReceipts(found, repricings);
-        return change(names, renewing(found), bids -> replacing(bids, repricings, force), progress);
+        Made made = change(names, renewing(found), bids -> replacing(bids, repricings, force), progress);
+        return new InheritedDeposits(trader, store, dispatch)
+                .fit(
+                        made,
+                        repricings,
+                        lighter -> change(
+                                names, found, bids -> afterSending(() -> replacing(bids, lighter, force)), progress));
     }
 
     /** Of the bids in doubt that these repeat. One that did arrive then keeps its rank, if that is heard at once. */

@@ -13,6 +13,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -218,7 +219,7 @@ final class Comparisons {
     private FoundEntries search(List<Digest> known) {
         SigningKey taken = key;
         FoundEntries first = null;
-        for (SigningKey tried : taken == null ? trader.folder().keys() : List.of(taken)) {
+        for (SigningKey tried : taken == null ? likeliestFirst() : List.of(taken)) {
             FoundEntries found = Futures.await(reader().searchEntries(auction(), trader.name(), tried, known));
             if (found.shortfall().isEmpty()) {
                 key = tried;
@@ -235,6 +236,19 @@ final class Comparisons {
             throw new IllegalArgumentException(trader.folder().path() + " holds no key");
         }
         return first;
+    }
+
+    /** If all are refused, the first one's reason is given, which must not be that it is the wrong key. */
+    private List<SigningKey> likeliestFirst() {
+        List<SigningKey> keys = trader.folder().keys();
+        if (keys.size() < 2) {
+            return keys;
+        }
+        Optional<VerifyingKey> signer = store.locked(() ->
+                store.entries().stream().findFirst().map(entry -> entry.entry().key(0)));
+        return keys.stream()
+                .sorted(Comparator.comparing(own -> !signer.equals(Optional.of(own.verifyingKey()))))
+                .toList();
     }
 
     private List<Note.Found> withLots(Entries entries) {

@@ -20,7 +20,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Sends stored entries while the folder is compared with the cluster, and stores what comes of both. Hold no lock. */
-record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons comparisons, AuctionStage stage) {
+record Courier(
+        BidStore store,
+        Bidding bidding,
+        Accesses accesses,
+        Comparisons comparisons,
+        Lookups lookups,
+        AuctionStage stage) {
     private static final int PROGRESS_MS = 100;
     private static final Duration BETWEEN_COMPARISONS = Duration.ofMillis(250);
 
@@ -83,10 +89,15 @@ record Courier(BidStore store, Bidding bidding, Accesses accesses, Comparisons c
                 outcome = comparisons.now();
             }
             List<Sealed> checked = outcome.isWhole() ? load.changes() : List.of();
-            var _ = store.locked(() -> {
+            lookups.receiptsIfAny(store.locked(() -> {
                 store.note(sent, answers);
-                return store.check(checked);
-            });
+                var _ = store.check(checked);
+                // Their stamps say what date an overtaken change needs.
+                return sent.stream()
+                        .flatMap(new Revisions(store)::undatedBefore)
+                        .filter(store::isDoubtful)
+                        .toList();
+            }));
             return outcome;
         } catch (UncheckedIOException e) {
             // As a plain failure to write, it would read as if nothing had been sent.

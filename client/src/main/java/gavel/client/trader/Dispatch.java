@@ -123,8 +123,11 @@ record Dispatch(Trader trader, Accesses accesses, Comparisons comparisons, BidSt
     private Draft draft(Function<Access, Plan> planner) {
         if (accesses.isRemembered()) {
             try {
-                Draft draft = draft(accesses.recent(), planner);
-                if (!draft.plan().steps().stream().allMatch(Sealing.Stored.class::isInstance)) {
+                Access access = accesses.recent();
+                Draft draft = draft(access, planner);
+                // Another copy may have spent elsewhere what a withdrawal that was found since has freed.
+                if (access.finds() == trader.finds()
+                        && !draft.plan().steps().stream().allMatch(Sealing.Stored.class::isInstance)) {
                     return draft;
                 }
             } catch (Mistakes _) {

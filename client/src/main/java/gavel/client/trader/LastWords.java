@@ -5,11 +5,13 @@ import gavel.client.trader.Repeats.Content;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 
 /** Follows each bid through the listings of a postponed auction, to the trader's last word on it. */
 final class LastWords {
@@ -40,6 +42,17 @@ final class LastWords {
             Optional<Wish> wish,
             Map<Content, OwnBid> history,
             Optional<OwnBid> refused) {
+        /** Whether placing this form of the bid would undo what the trader said last. */
+        boolean takesBack(Content form) {
+            return kind == Kind.WITHDRAWN
+                    || kind == Kind.UNKNOWN
+                    || kind == Kind.SUPERSEDED
+                    || (kind != Kind.REFUSED
+                            && !wish.map(Content::new).equals(Optional.of(form))
+                            && refused.filter(bid -> bid.amount().equals(form.amount()))
+                                    .isEmpty());
+        }
+
         private Word as(Kind other) {
             return new Word(listing, other, lot, wish, history, refused);
         }
@@ -52,6 +65,50 @@ final class LastWords {
     }
 
     private LastWords() {}
+
+    /** @param listings oldest first */
+    static List<Word> through(List<Views> listings) {
+        List<Word> words = List.of();
+        for (int i = 0; i < listings.size(); i++) {
+            words = followedBy(words, in(listings.get(i), i));
+        }
+        return words;
+    }
+
+    /** The bids that have had each form. Of twins, those that still have it come first. */
+    static Map<Content, List<Word>> byContent(List<Word> words) {
+        Map<Content, List<Word>> byContent = new HashMap<>();
+        for (Word word : words) {
+            for (Content content : word.history().keySet()) {
+                List<Word> twins = byContent.computeIfAbsent(content, _ -> new ArrayList<>());
+                twins.add(word.takesBack(content) ? twins.size() : 0, word);
+            }
+        }
+        return byContent;
+    }
+
+    /** Where another copy sealed any part of a bid that was changed, or that a bid in a later listing may have corrected. */
+    static Set<String> lotsChangedUnseen(List<Views> listings) {
+        Set<String> changed = new HashSet<>();
+        Set<String> unseen = new HashSet<>();
+        for (Views listing : listings) {
+            BidStore store = listing.store();
+            var _ = store.locked(() -> {
+                unseen.stream()
+                        .filter(lot -> !store.families().onLot(lot).isEmpty())
+                        .forEach(changed::add);
+                for (Sealed entry : store.foundCount() == 0 ? List.<Sealed>of() : store.entries()) {
+                    if (store.isFound(entry)) {
+                        boolean isChanged =
+                                store.families().of(entry).last().original().isPresent();
+                        (isChanged ? changed : unseen).add(entry.wish().lot());
+                    }
+                }
+                return changed;
+            });
+        }
+        return changed;
+    }
 
     /** What one listing has, in the order in which the last words were sealed. It takes the lock itself. */
     static List<Word> in(Views views, int listing) {

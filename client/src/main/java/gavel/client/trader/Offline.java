@@ -13,7 +13,8 @@ public final class Offline {
     private final Bids bids;
 
     /**
-     * Throws unless the folder has bids in exactly one auction that fits, and that it does not know to have ended.
+     * Throws unless the folder has bids in exactly one auction that fits, and does not know that one to have ended. An ended
+     * one that fits counts too, since the instruction may be a repeat of one for it.
      *
      * @param which a name or an id, or empty for any
      */
@@ -21,15 +22,17 @@ public final class Offline {
         List<Digest> fitting = trader.folder().auctions().stream()
                 .filter(id ->
                         which.stream().allMatch(word -> word.equals(id.toString()) || word.equals(name(trader, id))))
-                .filter(id -> !trader.store(id).locked(trader.store(id)::isComplete))
                 .toList();
-        if (fitting.size() != 1) {
-            throw new IllegalArgumentException(
-                    fitting.isEmpty()
-                            ? "the folder has no bids in such an auction that may be open"
-                            : fitting.stream()
-                                    .map(id -> id + " (" + name(trader, id) + ")")
-                                    .collect(Collectors.joining(" or ", "the auction could be ", "")));
+        List<Digest> open = fitting.stream()
+                .filter(id -> !hasEnded(new BidStore(trader.folder().bids(id))))
+                .toList();
+        if (open.isEmpty()) {
+            throw new IllegalArgumentException("the folder has no bids in such an auction that may be open");
+        }
+        if (fitting.size() > 1) {
+            throw new IllegalArgumentException(open.stream()
+                    .map(id -> "--auction " + id + " for " + name(trader, id))
+                    .collect(Collectors.joining(" or ", "it could mean several auctions: to store it, give ", "")));
         }
         Digest id = fitting.getFirst();
         // Not one of the trader's own, since its close and stage are made up.
@@ -37,6 +40,10 @@ public final class Offline {
                 trader,
                 new AuctionInfo(id, name(trader, id), Times.nowNs(), 0, Stage.OPEN, Optional.empty()),
                 trader.store(id));
+    }
+
+    private static boolean hasEnded(BidStore store) {
+        return store.locked(store::isComplete);
     }
 
     private static String name(Trader trader, Digest auction) {

@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +37,7 @@ final class Postponement {
     private final Comparisons comparisons;
     private final Views views;
     private @Nullable CompletableFuture<List<AuctionInfo>> earlier;
+    private volatile Optional<BeforeHandover> beforeHandover = Optional.empty();
     private volatile Heard heard = new Heard(0, Map.of());
 
     Postponement(Trader trader, AuctionStage stage, Accesses accesses, Comparisons comparisons, Views views) {
@@ -56,12 +56,15 @@ final class Postponement {
                 if (all.stream().noneMatch(listed -> listed.id().equals(auction.id()))) {
                     throw new ClusterException(false, "the validators that answered do not list the auction yet");
                 }
-                return runs(
-                                all.stream()
-                                        .takeWhile(listed -> !listed.id().equals(auction.id()))
-                                        .toList(),
-                                auction.name())
-                        .getLast();
+                List<List<AuctionInfo>> runs = runs(
+                        all.stream()
+                                .takeWhile(listed -> !listed.id().equals(auction.id()))
+                                .toList(),
+                        auction.name());
+                if (runs.size() == 1 && trader.client().cluster().roster().epoch() > 1) {
+                    beforeHandover = Optional.of(new BeforeHandover(trader, auction.name(), all));
+                }
+                return runs.getLast();
             });
         }
         return earlier;
@@ -203,7 +206,8 @@ final class Postponement {
      */
     List<Optional<OwnBid>> takenBack(List<Wish> wishes, boolean force) {
         List<AuctionInfo> run = Futures.await(earlier());
-        if (run.isEmpty()) {
+        Optional<BeforeHandover> inherited = beforeHandover.filter(listings -> !force && listings.hasBids());
+        if (run.isEmpty() && inherited.isEmpty()) {
             return wishes.stream().map(_ -> Optional.<OwnBid>empty()).toList();
         }
         BidStore store = views.store();
@@ -217,6 +221,11 @@ final class Postponement {
             var _ = compared(run, true);
         }
         Map<Content, List<Word>> compared = byContent(run);
+        inherited.ifPresent(listings -> listings.requireNoneTakenBack(
+                fresh.stream()
+                        .filter(wish -> !compared.containsKey(new Content(wish)))
+                        .toList(),
+                () -> slips(fresh)));
         return store.locked(() -> takenBack(Repeats.match(store, wishes), compared));
     }
 
@@ -256,17 +265,8 @@ final class Postponement {
 
     /** A mistake for each new wish whose lot had a changed bid, of which another copy sealed any part. It may be a form of that bid. */
     private List<String> changedElsewhere(List<AuctionInfo> run, List<Wish> wishes) {
-        Set<String> lots = new HashSet<>();
-        for (Bids listing : repeatsAny(run, wishes) ? compared(run, false) : comparedIfPossible(run)) {
-            BidStore old = listing.views().store();
-            lots.addAll(old.<List<String>>locked(() -> old.foundCount() == 0
-                    ? List.of()
-                    : old.families().all().stream()
-                            .filter(family -> family.last().original().isPresent()
-                                    && family.members().stream().anyMatch(old::isFound))
-                            .map(family -> family.last().wish().lot())
-                            .toList()));
-        }
+        Set<String> lots = LastWords.lotsChangedUnseen(
+                viewsOf(repeatsAny(run, wishes) ? compared(run, false) : comparedIfPossible(run)));
         Map<Content, List<Word>> known = byContent(run);
         return wishes.stream()
                 .filter(wish -> lots.contains(wish.lot()) && !known.containsKey(new Content(wish)))
@@ -300,7 +300,7 @@ final class Postponement {
             Optional<Word> word = Optional.ofNullable(free.computeIfAbsent(
                                     content, _ -> new ArrayDeque<>(byContent.getOrDefault(content, List.of())))
                             .poll())
-                    .filter(it -> match.stored().isEmpty() && isTakenBack(it, content));
+                    .filter(it -> match.stored().isEmpty() && it.takesBack(content));
             boolean withdrawn = word.filter(it -> it.kind() == Kind.WITHDRAWN).isPresent();
             if (word.isPresent()
                     && !withdrawn
@@ -318,17 +318,6 @@ final class Postponement {
         return bids;
     }
 
-    private static boolean isTakenBack(Word word, Content content) {
-        return word.kind() == Kind.WITHDRAWN
-                || word.kind() == Kind.UNKNOWN
-                || (word.kind() != Kind.REFUSED
-                        && !word.wish().map(Content::new).equals(Optional.of(content))
-                        && word.refused()
-                                .filter(bid -> bid.amount().equals(content.amount()))
-                                .isEmpty());
-    }
-
-    /** The bids that have had each form. Of twins, those that still have it come first. */
     private Map<Content, List<Word>> byContent(List<AuctionInfo> run) {
         List<Bids> listings = run.stream().map(trader::bids).toList();
         long storeChanges = listings.stream()
@@ -339,13 +328,7 @@ final class Postponement {
         if (last.storeChanges() == storeChanges) {
             return last.byContent();
         }
-        Map<Content, List<Word>> byContent = new HashMap<>();
-        for (Word word : words(listings)) {
-            for (Content content : word.history().keySet()) {
-                List<Word> twins = byContent.computeIfAbsent(content, _ -> new ArrayList<>());
-                twins.add(isTakenBack(word, content) ? twins.size() : 0, word);
-            }
-        }
+        Map<Content, List<Word>> byContent = LastWords.byContent(words(listings));
         heard = new Heard(storeChanges, byContent);
         return byContent;
     }
@@ -371,10 +354,10 @@ final class Postponement {
     }
 
     private static List<Word> words(List<Bids> listings) {
-        List<Word> words = List.of();
-        for (int i = 0; i < listings.size(); i++) {
-            words = LastWords.followedBy(words, LastWords.in(listings.get(i).views(), i));
-        }
-        return words;
+        return LastWords.through(viewsOf(listings));
+    }
+
+    private static List<Views> viewsOf(List<Bids> listings) {
+        return listings.stream().map(Bids::views).toList();
     }
 }

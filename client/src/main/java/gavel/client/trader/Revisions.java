@@ -5,6 +5,7 @@ import gavel.client.sheet.Mistakes;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.client.trader.Sealing.Step;
 import gavel.protocol.Money;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Change;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -123,6 +124,7 @@ record Revisions(BidStore store) {
     private boolean isRepeatable(Sealed last, Target target) {
         return store.families().of(last).prevails(last)
                 && !store.isGivenUp(last)
+                && !isOvertakenByEarlier(last)
                 && !(target.renews() && last.revision() < target.given().revision());
     }
 
@@ -252,7 +254,25 @@ record Revisions(BidStore store) {
     boolean fallsShort(Sealed change) {
         Family family = store.families().of(change);
         return !family.isFollowedHere(change)
-                && (!family.prevails(change) || family.sidelines().stream().anyMatch(entry -> !isWithdrawal(entry)));
+                && (!family.prevails(change)
+                        || isOvertakenByEarlier(change)
+                        || family.sidelines().stream().anyMatch(entry -> !isWithdrawal(entry)));
+    }
+
+    /** If validators call it overtaken, the undated changes that the folder had before it. They take such a one's stamp for its date. */
+    Stream<Sealed> undatedBefore(Sealed change) {
+        if (!store.objection(change).equals(Optional.of(Reason.OVERTAKEN))) {
+            return Stream.empty();
+        }
+        return store.families().onLot(change.wish().lot()).stream()
+                .takeWhile(entry -> !entry.equals(change))
+                .filter(entry -> entry.original().equals(change.original()) && !Change.isDate(entry.revision()));
+    }
+
+    private boolean isOvertakenByEarlier(Sealed change) {
+        return undatedBefore(change)
+                .flatMap(earlier -> store.receipt(earlier).stream())
+                .anyMatch(receipt -> Change.revisionAt(receipt.rank().stampNs()) > change.revision());
     }
 
     /** Whether it overrides all else as it is, and waits only for a check of the funds. */

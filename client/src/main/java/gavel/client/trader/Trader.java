@@ -102,17 +102,26 @@ public final class Trader {
 
     /** Whether the folder has bids in an auction that is not among these, and that had this name or may have had it. */
     public boolean hasBidElsewhere(String name, List<AuctionInfo> listed) {
-        Set<Digest> ids = listed.stream().map(AuctionInfo::id).collect(Collectors.toSet());
-        return folder.auctions().stream()
-                .filter(auction -> !ids.contains(auction))
+        return unlisted(listed)
                 .anyMatch(auction -> StoreFiles.nameIn(folder.bids(auction))
                         .map(name::equals)
                         .orElse(true));
     }
 
+    /** The auctions that the folder has bids in, and that are not among these. */
+    Stream<Digest> unlisted(List<AuctionInfo> listed) {
+        Set<Digest> ids = listed.stream().map(AuctionInfo::id).collect(Collectors.toSet());
+        return folder.auctions().stream().filter(auction -> !ids.contains(auction));
+    }
+
     /** What the folder's bids in one auction may hold. */
     long heldCents(Digest auction) {
         return cents(auction, store -> store.families().heldCents());
+    }
+
+    /** While this stays the same, no store has learnt of another copy's entry. */
+    long finds() {
+        return stores.values().stream().mapToLong(BidStore::finds).sum();
     }
 
     long foundCents(Digest auction) {

@@ -183,8 +183,8 @@ final class Allotment {
         if (book.counts(slot)) {
             return Optional.empty();
         }
-        Optional<Reason> rival =
-                entry.change(0).flatMap(change -> RivalChanges.objection(book, stampNs, account, change));
+        Optional<Reason> rival = entry.change(0)
+                .flatMap(change -> RivalChanges.objection(book, stampNs, account, change, entry.isWithdrawal(0)));
         if (rival.isPresent()) {
             return rival;
         }

@@ -43,12 +43,17 @@ final class RivalChanges {
     }
 
     /** Present if the book has a change that is in this one's way. */
-    static Optional<Reason> objection(Book book, ToLongFunction<Book.Location> stampNs, int account, Change change) {
+    static Optional<Reason> objection(
+            Book book, ToLongFunction<Book.Location> stampNs, int account, Change change, boolean withdraws) {
         if (!Change.isDate(change.revision())) {
             // Its sender is of a release that knows no nearer reason.
             return Optional.of(Reason.TOO_MANY_BIDS)
                     .filter(_ -> book.isChanged(
                             account, change.original(), change.revision() == 0 ? 0 : Change.MAX_COUNTED + 1));
+        }
+        if (!withdraws && book.isChanged(account, change.original(), Change.MAX_REVISION)) {
+            // No date outranks that, however late.
+            return Optional.of(Reason.OVERTAKEN);
         }
         return Optional.of(Reason.OVERTAKEN)
                 .filter(_ -> book.undatedLastChanges(account, change.original())

@@ -207,6 +207,17 @@ class RefusalsTest implements Machine.Operator {
     }
 
     @Test
+    void norAReplacementOfABidThatIsWithdrawnForGood() {
+        Change first = firstChange();
+        assertThat(send(1, day, day.withdrawal(anna, 0, new Change(first.original(), Change.MAX_REVISION))))
+                .isEqualTo("receipt");
+        run(SECOND);
+        assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first.at(nowNs())))))
+                .isEqualTo("overtaken");
+        assertThat(send(LAST, day, day.withdrawal(anna, 0, first.at(nowNs())))).isEqualTo("receipt");
+    }
+
+    @Test
     void anOldDatedChangeThatNothingHasOvertakenIsTakenAlsoByABookThatCannotCatchUp() {
         Change first = firstChange();
         Entries late = day.withdrawal(anna, 0, first.at(nowNs()));
