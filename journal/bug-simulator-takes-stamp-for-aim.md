@@ -5,6 +5,6 @@
 **Cause.** The check was wrong, and the validator right. A peer's vote had the same time as the batch's aim, to the nanosecond, and became its recorded stamp. A record is acked by the vote clock, which may be ahead of the machine's.
 The check told the two kinds of ack apart by their value alone.
 
-**Fix.** An ack at exactly the time of an honest vote for that batch is judged as a record. A liar's times earn no such exception. The planted bug that acks an aim early is still caught on its old seeds.
+**Fix.** An ack at exactly the time of an honest vote for that batch is judged as a record. A liar's times earn no such exception. That is looser by this one case. An independent model reviewer ran the planted bug that acks an aim early on seeds 1 to 10, and both checks caught the same five days.
 
 **Test.** `SimulationTest.aStampThatEqualsAnAimByChanceIsNotJudgedAsOne` replays the seed. It shows the coincidence only while the core's timing on that day stays as it is.

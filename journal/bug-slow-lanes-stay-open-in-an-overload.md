@@ -29,6 +29,6 @@ Seven validators and a load of 30,000 bids in 30 s shared four cores, beside oth
 
 Release 2.0.0's rule shuts the lanes of a cluster whose network is slow, which was the first bug. The quickest receipt does not follow a network that turns slow. Letting checked entries wait 1 s in place of 2 s changed nothing that these runs could show.
 
-**Cost.** A network so slow that every receipt takes over a second finds each lane shut for part of the time.
+**Cost.** A network so slow that every receipt takes over a second found each lane shut for part of the time, [which was a bug of its own](bug-slow-links-shut-idle-lanes.md).
 
 **Test.** `TimelyReceiptsTest.aLaneWhoseReceiptsComeEverLaterTurnsBidsAway`.

@@ -90,7 +90,8 @@ final class Receipts {
         }
     }
 
-    private record Own(MerkleTree tree, Runnable onReceipt) {}
+    /** @param wasAlone whether no earlier batch still awaited its receipts */
+    private record Own(MerkleTree tree, Runnable onReceipt, boolean wasAlone) {}
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
 
@@ -132,6 +133,7 @@ final class Receipts {
     private final RunningMedian ownWaitNs = new RunningMedian();
     private long ownReceiptNs;
     private long ownTookNs;
+    private long aloneTookNs;
     private long syncNs;
     private OptionalLong endedNs = OptionalLong.empty();
     private boolean looking;
@@ -151,7 +153,7 @@ final class Receipts {
     /** Starts the wait for a batch that this process has just proposed. */
     void expect(Held batch, MerkleTree tree, Runnable onReceipt) {
         Wait wait = open(batch, self.host().monotonicNs());
-        wait.own = new Own(tree, onReceipt);
+        wait.own = new Own(tree, onReceipt, ownWaits.stream().noneMatch(this::isOpen));
         wait.askAtNs = wait.sinceNs + 3 * usualNs();
         ownWaits.addLast(wait);
     }
@@ -224,13 +226,16 @@ final class Receipts {
 
     /**
      * Whether this process's own lane has waited too long for its oldest receipt. One that is always slow may wait
-     * longer, since that is most often the network's pace, and its clients would fare no better elsewhere. But not much
-     * longer, nor with over a batch out: on full machines all that it takes makes the wait longer, until every entry has
-     * been copied into other lanes.
+     * longer, since that is most often the network's pace, and its clients would fare no better elsewhere. But on full
+     * machines all that it takes makes the wait longer, until every entry has been copied into other lanes. So it may not
+     * with over a batch out, and past a second only while this process keeps up and a batch alone was slow too.
      */
     boolean isStalled() {
         long ageNs = ownAgeNs();
-        return ageNs >= Math.clamp(2 * ownWaitNs.value(), STALLED_NS, STALLED_IF_SLOW_NS)
+        long nowNs = self.host().monotonicNs();
+        boolean keepsUp = nowNs - lookedNs < PAUSE_NS && nowNs - resumedNs > ageNs;
+        long longestNs = Math.max(STALLED_IF_SLOW_NS, keepsUp ? 2 * aloneTookNs : 0);
+        return ageNs >= Math.clamp(2 * ownWaitNs.value(), STALLED_NS, longestNs)
                 || (ageNs >= STALLED_NS && ownEntriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
     }
 
@@ -372,6 +377,7 @@ final class Receipts {
             ownReceiptNs = self.host().monotonicNs();
             ownTookNs = ownReceiptNs - wait.sinceNs;
             ownWaitNs.add(ownTookNs);
+            aloneTookNs = own.wasAlone() ? ownTookNs : aloneTookNs;
             own.onReceipt().run();
             // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between
             // stamps.

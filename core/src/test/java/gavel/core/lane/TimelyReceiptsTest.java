@@ -59,6 +59,22 @@ class TimelyReceiptsTest {
         assertThat(replies.subList(5, 20)).allMatch(reply -> reply.words().equals(List.of("receipt")));
     }
 
+    @Test
+    void soDoesOneWhoseReceiptsAllTakeTwo() {
+        List<Reply> replies = bidEvery200Ms(_ -> 1_800);
+
+        assertThat(replies.subList(10, 20)).allMatch(reply -> reply.words().equals(List.of("receipt")));
+    }
+
+    @Test
+    void butNotIfItsOwnProcessFallsBehind() {
+        bidEvery200Ms(_ -> 1_800);
+
+        bench.host.standStillMs(150);
+        bench.run(20);
+        assertThat(bench.send(1, bid(0)).words()).containsExactly("busy");
+    }
+
     /** Its peers get through two batches in the time that it makes three, so each that it adds makes the wait longer. */
     @Test
     void aLaneWhoseReceiptsComeEverLaterTurnsBidsAway() {
