@@ -11,6 +11,6 @@ a withdrawn bid and a lowered one at their first prices, and 5,400 was charged f
 
 **What lost.** Carrying the bids over. The new cluster cannot say whether the old auction was cancelled or held, or whether the folder lacks any of its changes.
 
-**Cost.** If the old auction was held and the folder never asked for its result, such a row needs `--force` too, in one auction. At most the eight newest stores of the name are read. Those from before 3.0.0 have no name, and are not.
+**Cost.** If the old auction was held and the folder never asked for its result, such a row needs `--force` too, in one auction. At most the eight newest stores of the name are read. Those from before 3.0.0 have no name, and count if they were written in the last two days.
 
 **Test.** `BidsAcrossHandoverTest.whatWasTakenBackBeforeTheHandoverIsNotPlacedAgainUnasked`.

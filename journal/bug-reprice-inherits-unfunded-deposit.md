@@ -9,8 +9,11 @@
 **Fix.** After a replacement that keeps another copy's rise, the funds are checked (`InheritedDeposits`). If the account has overspent, it is made again with the deposit from before the rise.
 If its amount needs more, or it names its deposit, the command exits with 1 and gives the excess.
 
-**What lost.** Checking before sending would hold up the change, and lose it in an outage. So one that `resend` finishes is not checked, and nor is one from a folder with only an old key.
+**What lost.** Checking before sending would hold up the change, and lose it in an outage.
+
+**What stays open.** `bid list` goes by receipts, so it shows such a rise as having replaced its bid. Which entries of an overspent account are funded depends on all that it sends until the close, so no list can know.
+Calling them all unconfirmed was not tried. A folder with only an old key may not ask for the funds, and makes no check.
 
 **Cost.** Such a replacement takes a read of the account, after its receipt.
 
-**Test.** `OutdatedDepositTest.aReplacementDoesNotInheritAnotherCopysRiseThatTheFundsDoNotCover`.
+**Test.** `OutdatedDepositTest.aReplacementDoesNotInheritAnotherCopysRiseThatTheFundsDoNotCover` and the case after it. `aRiseThatMayBeUnfundedIsNotListedAsHavingReplacedItsBid` is expected to fail.

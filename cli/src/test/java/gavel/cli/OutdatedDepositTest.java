@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The folder knows a deposit of 3,000 on south. Another copy has freed some of that, and put it down elsewhere. */
 class OutdatedDepositTest extends Market {
@@ -59,7 +60,47 @@ class OutdatedDepositTest extends Market {
 
     @Test
     void aReplacementDoesNotInheritAnotherCopysRiseThatTheFundsDoNotCover() throws IOException {
-        Path newest = behind("heir", LOWERED, 500);
+        Path newest = overspentByTheOther("heir");
+        Ran ran = run("bid replace south 1500 --account %s", newest);
+        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(ran.err()).contains("exceed its funds by 1500.00");
+        assertThat(ok("bid replace south 90 --account %s", newest)).contains("deposit 1000.00: acknowledged");
+    }
+
+    @Test
+    void norDoesOneThatIsResent() throws IOException {
+        Path newest = overspentByTheOther("later");
+        weather.withoutQuorum(() -> run("bid replace south 90 --account %s", newest));
+        OwnBid last = withBids(newest, bids -> resend(bids).stored()).getLast();
+        assertThat(last.amount() + " " + last.deposit() + " " + last.describe())
+                .isEqualTo("90.00 1000.00 acknowledged");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a list goes by receipts, and only the tally knows which entries are funded",
+            withExceptions = AssertionError.class)
+    void aRiseThatMayBeUnfundedIsNotListedAsHavingReplacedItsBid() throws IOException {
+        assertThat(ok("bid list --account %s", overspentByTheOther("listed")))
+                .doesNotContainPattern("1000.00 +replaced");
+    }
+
+    @Test
+    void aFolderThatMayNotAskForTheFundsSaysThatItsChangeMayCount() throws IOException {
+        open("rekeyed");
+        ok("bid place north 90");
+        Path old = copy();
+        ok("exchange change-key rekeyed %s", json("account new-key").path("key").asText());
+        ok("bid withdraw north");
+        Ran ran = run("bid replace north 150 --account %s", old);
+        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(ran.err()).contains("what was sent may count");
+        assertThat(ok("bid list --account %s", old)).containsPattern("150.00.*unconfirmed");
+        assertThat(run("bid replace north 150 --account %s", old).err()).contains("may count");
+    }
+
+    private Path overspentByTheOther(String account) throws IOException {
+        Path newest = behind(account, LOWERED, 500);
         ok("bid replace south 2000");
         ok("bid list --account %s", newest);
         // Two validators can each take an entry before they have counted the other's.
@@ -68,10 +109,7 @@ class OutdatedDepositTest extends Market {
                 Wish.of("north", new Money(10_000), Optional.of(new Money(800_000)), "more"),
                 0,
                 Optional.empty());
-        Ran ran = run("bid replace south 1500 --account %s", newest);
-        assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
-        assertThat(ran.err()).contains("exceed its funds by 1500.00");
-        assertThat(ok("bid replace south 90 --account %s", newest)).contains("deposit 1000.00: acknowledged");
+        return newest;
     }
 
     private void isConfirmedOnlyWithFundsFor(String raise) throws IOException {

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,9 +94,15 @@ class BidsAcrossHandoverTest {
     }
 
     @Test
-    void whatWasTakenBackBeforeTheHandoverIsNotPlacedAgainUnasked() {
+    void whatWasTakenBackBeforeTheHandoverIsNotPlacedAgainUnasked() throws IOException {
         String where = " --account @clara --auction " + daily + NEXT;
         admin.refused("bid place north 90 --reference lowered" + where, 2, "withdrawn or changed");
+        // As 2.0.0 leaves its stores.
+        try (Stream<Path> stores = Files.list(folder.resolve("clara/bids"))) {
+            for (Path store : stores.filter(Files::isDirectory).toList()) {
+                Files.deleteIfExists(store.resolve("auction.json"));
+            }
+        }
         admin.refused("bid place north 80 --reference gone" + where, 2, "withdrawn or changed");
         admin.refused("bid again" + where, 1, "before the handover");
         admin.ok("bid place north 30 --reference lowered" + where);

@@ -8,6 +8,8 @@ import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class BeforeHandover {
     /** A name that is used daily may have a store for every day. */
     private static final int MOST_READ = 8;
+
+    /** A store from before 3.0.0 has no name, and is taken to have this one if it was written so lately. */
+    private static final Duration RECENT = Duration.ofDays(2);
 
     private record Read(Map<Content, List<Word>> byContent, Set<String> changedUnseen) {}
 
@@ -76,7 +81,7 @@ final class BeforeHandover {
     private synchronized Read read() {
         if (read == null) {
             List<Views> listings = trader.unlisted(listed)
-                    .filter(id -> StoreFiles.nameIn(trader.folder().bids(id)).equals(Optional.of(name)))
+                    .filter(id -> mayHaveTheName(trader.folder().bids(id)))
                     .sorted(Comparator.comparingLong(
                             id -> -trader.folder().bids(id).toFile().lastModified()))
                     .limit(MOST_READ)
@@ -89,6 +94,12 @@ final class BeforeHandover {
             read = new Read(LastWords.byContent(LastWords.through(listings)), LastWords.lotsChangedUnseen(listings));
         }
         return read;
+    }
+
+    private boolean mayHaveTheName(Path store) {
+        return StoreFiles.nameIn(store)
+                .map(name::equals)
+                .orElseGet(() -> System.currentTimeMillis() - store.toFile().lastModified() < RECENT.toMillis());
     }
 
     /** A damaged store must not stop the bidding in another auction. */

@@ -287,6 +287,7 @@ public final class Bids {
         if (outcome.isWhole()) {
             changes.shutOutWithdrawn(
                     Stream.concat(load.due().stream(), load.held().stream()).toList());
+            changes.keepWithinFunds(load.changes(), progress);
         }
     }
 

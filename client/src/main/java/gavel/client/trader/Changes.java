@@ -78,12 +78,38 @@ record Changes(
             List<BidName> names, List<Target> found, List<Repricing> repricings, boolean force, Progress progress) {
         askForReceipts(found, repricings);
         Made made = change(names, renewing(found), bids -> replacing(bids, repricings, force), progress);
+        return withinFunds(made, found, repricings, progress);
+    }
+
+    private Made withinFunds(Made made, List<Target> bids, List<Repricing> repricings, Progress progress) {
         return new InheritedDeposits(trader, store, dispatch)
                 .fit(
                         made,
                         repricings,
                         lighter -> change(
-                                names, found, bids -> afterSending(() -> replacing(bids, lighter, force)), progress));
+                                List.of(),
+                                bids,
+                                again -> afterSending(() -> replacing(again, lighter, true)),
+                                progress));
+    }
+
+    /** The same for stored changes that have just been sent and compared. */
+    void keepWithinFunds(List<Sealed> sent, Progress progress) {
+        List<Target> bids = store.locked(() -> sent.stream()
+                .filter(change -> store.isOwnBid(change)
+                        && !store.isUnchecked(change)
+                        && store.receipt(change).isPresent()
+                        && store.families().of(change).last().equals(change))
+                .map(change -> new Target(change, store.given(change).orElseThrow()))
+                .toList());
+        List<Sealed> changes = bids.stream().map(Target::bid).toList();
+        List<Repricing> repricings = changes.stream()
+                .map(change -> new Repricing(
+                        BidName.of(change.slot().toString()), change.wish().amount(), Optional.empty()))
+                .toList();
+        Made made = new Made(
+                changes, changes.stream().<Step>map(Sealing.Repeat::new).toList(), Outcome.WHOLE);
+        var _ = withinFunds(made, bids, repricings, progress);
     }
 
     /** Of the bids in doubt that these repeat. One that did arrive then keeps its rank, if that is heard at once. */
@@ -211,12 +237,30 @@ record Changes(
         try {
             return storing(bids, () -> revisions.replacements(terms, OptionalLong.empty(), bids, repricings, force));
         } catch (FundsNeeded _) {
+            requireAccess(bids);
             return dispatch.store(
                     access -> {
                         OptionalLong freeCents = OptionalLong.of(access.freeCents(trader, store));
                         return plan(bids, revisions.replacements(terms, freeCents, bids, repricings, force));
                     },
                     Stream::of);
+        }
+    }
+
+    /** A bare refusal would read as if the replacements that these bids have so far could not count. */
+    private void requireAccess(List<Target> bids) {
+        try {
+            var _ = dispatch.accesses().recent();
+        } catch (ClusterException e) {
+            boolean sent = store.locked(() -> bids.stream()
+                    .flatMap(bid -> store.families().of(bid.bid()).lastUnchecked().stream())
+                    .anyMatch(change -> store.isOwnBid(change) && !store.isLeftOut(change)));
+            throw sent && e.isRefusal()
+                    ? new ClusterException(
+                            true,
+                            "what was sent may count, but its funds could not be checked (" + e.getMessage()
+                                    + "). See 'gavel bid list'")
+                    : e;
         }
     }
 

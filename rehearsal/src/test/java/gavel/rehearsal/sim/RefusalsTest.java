@@ -218,6 +218,19 @@ class RefusalsTest implements Machine.Operator {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a change that was just given is judged by a book that may lag",
+            withExceptions = AssertionError.class)
+    void evenWhereThatWithdrawalIsYetToCome() {
+        Change first = firstChange();
+        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        send(1, day, day.withdrawal(anna, 0, new Change(first.original(), Change.MAX_REVISION)));
+        agenda.after(100 * MS, obstacle::remove);
+        assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first.at(nowNs())))))
+                .isNotEqualTo("receipt");
+    }
+
+    @Test
     void anOldDatedChangeThatNothingHasOvertakenIsTakenAlsoByABookThatCannotCatchUp() {
         Change first = firstChange();
         Entries late = day.withdrawal(anna, 0, first.at(nowNs()));
