@@ -36,5 +36,5 @@ chunks again has to stay. A liar who did that much work would win the same five 
 ## What it cost
 
 The simulator can no longer reach the code that combines chunks again, so only `BlindsTest` covers that. `SecrecyTest` tries every
-element that it has heard against every sealed blind, and ran past its five minutes with 16 times as many of each. It now tries
-the first copies. The simulator's eavesdropper watches all of them.
+element that it has heard against every sealed blind, and ran past its five minutes with 16 times as many of each. It then tried
+only the first copies, [until that was mended](bug-secrecy-test-tried-first-copies.md). The simulator's eavesdropper watches all of them.

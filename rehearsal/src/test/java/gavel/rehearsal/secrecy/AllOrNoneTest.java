@@ -127,6 +127,7 @@ class AllOrNoneTest {
     private List<Ciphertext> openable() {
         Set<Element> heard = Set.copyOf(net.traffic.allElements());
         Set<Integer> unblinded = net.traffic.blinds().stream()
+                .flatMap(List::stream)
                 .filter(blind -> opens(blind.sealed(), heard, Set.of()))
                 .map(Blind::validator)
                 .collect(Collectors.toSet());

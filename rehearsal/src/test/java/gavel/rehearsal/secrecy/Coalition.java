@@ -23,14 +23,16 @@ import java.util.stream.Stream;
  * One key share short of a quorum. It tries every group element that it has heard as the key itself, and as its sender's
  * share: plain, under each of that sender's blinds that it can open, of any auction, and folded.
  *
+ * @param outsidersShares which it does not have. They only pick the copy of a blind to attack, since all hold one value and a search of each takes minutes
  * @param heard by sender
  * @param foldWeights of the folds that cover a single ciphertext, which only multiply a share by a public number
  */
 record Coalition(
         ThresholdKey key,
         List<KeyShare> shares,
+        List<KeyShare> outsidersShares,
         Map<Integer, List<Element>> heard,
-        List<Blind> blinds,
+        List<List<Blind>> blinds,
         List<Scalar> foldWeights) {
     private static final Group GROUP = Group.standard();
 
@@ -38,7 +40,7 @@ record Coalition(
     Coalition told(int sender, List<Element> more) {
         Map<Integer, List<Element>> all = new TreeMap<>(heard);
         all.put(sender, Stream.concat(heard.get(sender).stream(), more.stream()).toList());
-        return new Coalition(key, shares, all, blinds, foldWeights);
+        return new Coalition(key, shares, outsidersShares, all, blinds, foldWeights);
     }
 
     /** Each amount that it can open. The zeros in a plaintext tell it which key is right. */
@@ -64,7 +66,9 @@ record Coalition(
     /** The values of a validator's blinds, where something that an outsider sent is a share of one. */
     private List<Scalar> openBlinds(int owner) {
         return blinds.stream()
-                .filter(blind -> blind.validator() == owner)
+                .filter(copies -> copies.getFirst().validator() == owner)
+                .map(copies ->
+                        copies.stream().filter(this::hasShareOf).findFirst().orElse(copies.getFirst()))
                 .flatMap(blind -> {
                     List<Scalar> guesses = outsiders()
                             .flatMap(outsider -> combine(blind.sealed(), outsider, GROUP.decode(heard.get(outsider))))
@@ -74,6 +78,13 @@ record Coalition(
                     return right < 0 ? Stream.empty() : Stream.of(guesses.get(right));
                 })
                 .toList();
+    }
+
+    private boolean hasShareOf(Blind copy) {
+        Points u = GROUP.decode(copy.sealed().u().bytes());
+        return outsidersShares.stream()
+                .anyMatch(share -> heard.get(share.validator())
+                        .contains(u.multiply(share.secret()).element()));
     }
 
     /** What the key would be, were each candidate the outsider's share. */

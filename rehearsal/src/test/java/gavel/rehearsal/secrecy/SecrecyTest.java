@@ -159,8 +159,15 @@ class SecrecyTest {
         Coalition coalition = coalition();
         KeyShare share = net.share(FOURTEENTH);
         List<Ciphertext> targets = List.of(bid, reserve);
-        List<Ciphertext> blinds = coalition.blinds().stream().map(Blind::sealed).toList();
-        for (List<Ciphertext> shared : List.of(targets, blinds)) {
+        List<Ciphertext> firstCopies = coalition.blinds().stream()
+                .map(List::getFirst)
+                .map(Blind::sealed)
+                .toList();
+        List<Ciphertext> lastCopies = coalition.blinds().stream()
+                .map(List::getLast)
+                .map(Blind::sealed)
+                .toList();
+        for (List<Ciphertext> shared : List.of(targets, firstCopies, lastCopies)) {
             Points u =
                     Group.standard().decode(shared.stream().map(Ciphertext::u).toList());
             assertThat(coalition
@@ -341,6 +348,7 @@ class SecrecyTest {
         return new Coalition(
                 cluster.key(),
                 IntStream.rangeClosed(1, CORRUPT).mapToObj(net::share).toList(),
+                honest().mapToObj(net::share).toList(),
                 net.validators().boxed().collect(Collectors.toMap(validator -> validator, traffic::elementsFrom)),
                 traffic.blinds(),
                 reserveFolds().stream()

@@ -56,13 +56,13 @@ final class Traffic {
         return elements(all(OpeningMessage.class).toList()).distinct().toList();
     }
 
-    /** The first copy of each blind that was proposed for the log, for any auction. The simulator watches them all. */
-    List<Blind> blinds() {
+    /** The copies of each blind that was proposed for the log, for any auction. */
+    List<List<Blind>> blinds() {
         return all(LogMessage.Propose.class)
                 .flatMap(propose -> propose.body().stream())
                 .flatMap(body -> body.commands().stream())
                 .filter(Command.Publish.class::isInstance)
-                .map(command -> ((Command.Publish) command).copies().getFirst())
+                .map(command -> ((Command.Publish) command).copies())
                 .distinct()
                 .toList();
     }
