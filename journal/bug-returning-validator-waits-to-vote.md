@@ -16,4 +16,7 @@ certified the tip. That one holds the tip, also after a restart, and checks the 
 
 **What is left.** The process must still start and recover before it votes. Results wait until it has every batch, since with exactly 14 up each chunk needs its share.
 
+**`missed_rush` again,** once with each release: six validators and 150,000 bids on four cores. The schedule launches the validator 1 s before the close, and its JVM took 3 s to its first log line.
+So the last second had no quorum, and bids that were on their way at the kill were missed: 803, and 258 with 2.0.0. It voted 0.7 s after that line, and had every batch 2.9 s later. Results came 7.1 s after the close, and 7.3 s with 2.0.0.
+
 **Tests.** `LastMomentsTest.aValidatorThatReturnsVotesForANewBatchAtOnce`, and in `VotesTest` `aboveATipThatItLacksABatchMustStillNameThatTip` and `aVoterOfTheTipChecksTheCountAboveItEvenAfterACrash`.

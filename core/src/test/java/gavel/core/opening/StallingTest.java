@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six liars of 21 who act together, and send nothing that could show them to be liars. All times are virtual. */
 class StallingTest {
@@ -37,20 +38,34 @@ class StallingTest {
 
     @Test
     void liarsCannotKeepAnOpenerCombiningByConfirmingInEachOthersPlace() {
-        Map<Digest, Integer> withholders = new HashMap<>();
-        all.tamper = sent -> switch (sent.message()) {
-            case Shared _ -> sent;
-            case Confirm confirm -> withholders.getOrDefault(confirm.claim(), 0) == sent.from() ? null : sent;
-            case OpeningMessage _ when LIARS.contains(sent.from()) -> null;
-            case Ask _ when LIARS.contains(sent.to()) -> passToOtherLiars(sent);
-            case Propose propose
-            when LIARS.contains(sent.to())
-                    && withholders.putIfAbsent(propose.claim().digest(), sent.to()) == null -> passToOtherLiars(sent);
-            default -> sent;
-        };
+        Map<Digest, Integer> withholders = withholdInTurn();
         all.close();
         all.assertOpensWithin(ofSeconds(5), HONEST);
         assertThat(withholders).isNotEmpty();
+    }
+
+    @Test
+    void theyLeaveTheResultInTimeWhileAJobTakesUpTo300Ms() {
+        withholdInTurn();
+        closeStarved(60);
+        all.assertOpensWithin(ofSeconds(30), HONEST);
+    }
+
+    @Test
+    void withoutThemItIsInTimeWhileAJobTakesUpToASecond() {
+        closeStarved(200);
+        all.assertOpensWithin(ofSeconds(30), HONEST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "each liar costs a chunk one turn and one round, and those are as slow as the honest machines' jobs",
+            withExceptions = AssertionError.class)
+    void theyLeaveTheResultInTimeWhileAJobTakesUpToASecond() {
+        withholdInTurn();
+        closeStarved(200);
+        all.assertOpensWithin(ofSeconds(30), HONEST);
     }
 
     @ParameterizedTest
@@ -94,6 +109,28 @@ class StallingTest {
         assertThat(blinds).containsOnlyKeys(LIARS);
         inTurn(turnMs, liar -> all.log(blinds.get(liar)));
         all.assertOpensWithin(ofSeconds(5), HONEST);
+    }
+
+    /** They share, and one of them withholds its confirmation of each claim. The result says which. */
+    private Map<Digest, Integer> withholdInTurn() {
+        Map<Digest, Integer> withholders = new HashMap<>();
+        all.tamper = sent -> switch (sent.message()) {
+            case Shared _ -> sent;
+            case Confirm confirm -> withholders.getOrDefault(confirm.claim(), 0) == sent.from() ? null : sent;
+            case OpeningMessage _ when LIARS.contains(sent.from()) -> null;
+            case Ask _ when LIARS.contains(sent.to()) -> passToOtherLiars(sent);
+            case Propose propose
+            when LIARS.contains(sent.to())
+                    && withholders.putIfAbsent(propose.claim().digest(), sent.to()) == null -> passToOtherLiars(sent);
+            default -> sent;
+        };
+        return withholders;
+    }
+
+    /** A job takes up to 5 ms before that. */
+    private void closeStarved(int times) {
+        all.close();
+        IntStream.of(HONEST).forEach(honest -> all.member(honest).host.starve(times));
     }
 
     /** With two honest validators that are a little behind, every quorum seems to have a backlog. */
