@@ -111,6 +111,22 @@ class LongLivedBidsTest extends Market {
         ok("exchange cancel onto --reason Done");
     }
 
+    @Test
+    void aPreviewCountsAHeldBidAsNew() throws Exception {
+        open("held");
+        Path other = copy();
+        withBids(bids -> {
+            assertThat(bids.plan(WISHES, false)).hasSize(1);
+            weather.withoutQuorum(() -> bids.place(WISHES, false, Progress.NONE));
+            ok("bid place south 200 --deposit 500 --account %s", other);
+            assertThat(bids.plan(WISHES, true)).noneMatch(Bids.Planned::repeat);
+            assertThat(bids.remarks().heldBack()).hasSize(1);
+            bids.place(WISHES, true, Progress.NONE);
+            return assertThat(bids.plan(WISHES, true)).allMatch(Bids.Planned::repeat);
+        });
+        ok("exchange cancel held --reason Done");
+    }
+
     private static List<Wish> withDeposit(String lot, int euros) {
         return List.of(Wish.of(lot, new Money(20_000), Optional.of(new Money(100L * euros)), ""));
     }

@@ -41,7 +41,7 @@ public final class Bids {
     /**
      * A wish that has passed the checks.
      *
-     * @param repeat it was sealed before, and will not be again
+     * @param repeat it was given before, and sending it adds no bid. One that was refused or held back is no repeat
      * @param beside other standing bids on its lot, ten at most. With any, it needs {@link Consent#further}
      * @param besideUnknown the same for those that another copy of the folder sealed
      */

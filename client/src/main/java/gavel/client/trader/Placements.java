@@ -43,7 +43,7 @@ record Placements(
                     .map(match -> new Bids.Planned(
                             match.wish(),
                             steps.next().deposit(),
-                            match.stored().isPresent(),
+                            !match.adds(),
                             views.of(match.beside().stream()
                                     .filter(store::isOwnBid)
                                     .toList()),
