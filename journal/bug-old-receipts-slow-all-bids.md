@@ -11,4 +11,7 @@ the places of copies, and of its own lane's questions.
 
 **Cost.** None that was measured: peers never answered more than 16 in a tick.
 
+**What is left.** The questions still take processor time. In one profiled run on four cores, `Receipts.look` had nearly half of the core thread's samples, and the others' longest wait was 861 ms.
+The tester's script allows 2.5 s. It failed once, with 3.5 s, when five clusters shared seven cores. Nothing was tried for that.
+
 **Test.** `TimelyReceiptsTest.oneTradersOldReceiptsAreAskedForInPartsAndAnothersDoNotWaitForThem` and `aPeersOwnBatchIsAckedAgainBeforeTheOldOnesThatItAskedFor`.
