@@ -28,3 +28,7 @@ find these. Now a quoted cell is refused if each of its quotes would be a whole 
 
 **A word beside one of the two marks hid them again,** as yet another tester showed. Now one mark that stands alone is enough, if a later line of the cell reads as a row, or if text follows the closing quote.
 With a word beside both, the bytes are those of a sound note of two lines, and are read so.
+
+**A row that was both short and faulty was still swallowed,** as an independent model tester of the exchange's files showed with `ABB;1.200` under a wider header. A faulty line counted only at the header's width.
+Now it also counts if it has a digit in the place of the amount, which is the rule for [rows above the header](bug-rows-above-the-header.md). A sound note is refused with it if a later line has one word, a separator and such a figure.
+A line with no figure, or with several words and then a figure such as `24E`, is what notes and addresses hold, and no reader can tell it from one. `TypedTextTest.aRowWithNoFigureBetweenStrayQuotesIsRefused` is expected to fail.

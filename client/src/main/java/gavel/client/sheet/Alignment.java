@@ -49,6 +49,7 @@ final class Alignment {
     private final List<String> headings;
     private final Map<String, Integer> columns;
     private final Predicate<Row> reads;
+    private final Predicate<Grid.Line> hasAmount;
     private final int named;
 
     /** The width of a whole row that ends with a separator. */
@@ -62,11 +63,13 @@ final class Alignment {
             List<String> headings,
             Map<String, Integer> columns,
             Predicate<Row> reads,
+            Predicate<Grid.Line> hasAmount,
             List<Grid.Line> body) {
         this.separator = separator;
         this.headings = headings;
         this.columns = columns;
         this.reads = reads;
+        this.hasAmount = hasAmount;
         this.named = filled(headings);
         boolean onlyRowsAreClosed = body.stream().allMatch(Alignment::isClosed)
                 && body.stream().anyMatch(line -> line.cells().size() > headings.size());
@@ -110,21 +113,28 @@ final class Alignment {
     }
 
     /**
-     * A line with a mistake of its own is a row too, if it has the header's width and a figure. So has an address, which
-     * begins with several words. It then takes a figure that looks like an amount, or a last quote that begins a cell.
+     * A line with a mistake of its own is a row too, if it has a figure. So has an address, which begins with several
+     * words. It then takes a figure that looks like an amount, or a last quote that begins a cell.
      */
     private Stream<Grid.Line> swallowed(Grid.Line line) {
         boolean endsAtDitto = line.cells().stream().anyMatch(cell -> cell.text().endsWith(String.valueOf(separator)));
         return line.unquoted().stream()
                 .filter(inner -> reads.test(new Row(inner, columns))
-                        || (inner.cells().size() >= named
-                                && inner.cells().stream()
-                                        .skip(1)
-                                        .map(Grid.Cell::text)
-                                        .filter(FIGURE.asMatchPredicate())
-                                        .anyMatch(figure -> endsAtDitto
-                                                || !inner.cell(0).text().contains(" ")
-                                                || POINT_OR_SIGN.matcher(figure).find())));
+                        || figures(inner)
+                                .anyMatch(figure -> endsAtDitto
+                                        || !inner.cell(0).text().contains(" ")
+                                        || POINT_OR_SIGN.matcher(figure).find()));
+    }
+
+    /** Those of a line that has one in the place of the amount, or has the header's width. */
+    private Stream<String> figures(Grid.Line line) {
+        return hasAmount.test(line)
+                ? line.cells().stream().filter(Grid.Cell::hasFigure).map(Grid.Cell::text)
+                : line.cells().stream()
+                        .skip(1)
+                        .map(Grid.Cell::text)
+                        .filter(text -> line.cells().size() >= named
+                                && FIGURE.matcher(text).matches());
     }
 
     /** For a row that has been read, and so knows what each column holds. */

@@ -27,11 +27,6 @@ public final class Decimals {
     private static final Pattern FULL_WIDTH = Pattern.compile("[０-９．，]+");
     private static final Pattern EXPONENT = Pattern.compile("[0-9]([.,][0-9]+)?[eE][+-]?[0-9]{1,3}");
 
-    /** A figure with any marks but those of a date, or a spreadsheet's error such as #N/A. */
-    private static final Pattern RESEMBLANCE = Pattern.compile(
-            "(?i)(?![0-9]+\\.[0-9]{1,2}\\.)[-−+(]?(€|EUR)? ?[-−]?[0-9][0-9.,'’ ]*[-–—)]*(%s)?|#\\p{L}\\S*"
-                    .formatted(EUROS));
-
     /** From here on a spreadsheet shortens a number to an exponent by itself, and drops digits. */
     private static final BigDecimal SHORTENED = new BigDecimal("1e11");
 
@@ -85,10 +80,6 @@ public final class Decimals {
         return exact(
                 text,
                 readings.stream().findFirst().orElseThrow(() -> refusal(text, "is not an amount such as 1234.50")));
-    }
-
-    static boolean resembles(String text) {
-        return RESEMBLANCE.matcher(Texts.visible(text)).matches();
     }
 
     static Money exact(String text, BigDecimal value) {

@@ -31,7 +31,7 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
         }
 
         boolean hasDigit() {
-            return cells.stream().flatMapToInt(cell -> cell.text().chars()).anyMatch(Character::isDigit);
+            return cells.stream().anyMatch(Cell::hasDigit);
         }
 
         boolean isEmpty() {
@@ -68,13 +68,13 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
             return new Cell(Texts.hasGapBetweenDigits(text) ? Kind.PIECES : Kind.TEXT, Texts.clean(text));
         }
 
-        /** True of faulty ones too. */
-        boolean isMeantAsAmount() {
-            return switch (kind) {
-                case NUMBER, ERROR, UNCALCULATED -> true;
-                case TEXT, PIECES -> Decimals.resembles(text);
-                case DATE, MERGED, PHONETIC -> false;
-            };
+        boolean hasDigit() {
+            return text.chars().anyMatch(Character::isDigit);
+        }
+
+        /** Whether it has a digit, or stands for a figure that the spreadsheet could not give, as #N/A does. */
+        boolean hasFigure() {
+            return hasDigit() || text.startsWith("#") || kind == Kind.ERROR || kind == Kind.UNCALCULATED;
         }
     }
 }

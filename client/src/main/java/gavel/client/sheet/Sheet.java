@@ -88,17 +88,22 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
             }
         }
 
-        /** Whether a line above the header is no title but a row, which may have a mistake of its own. */
-        private boolean isStrayRow(Grid.Line line, Map<String, Integer> columns) {
+        /** The column in which a line has a figure where a row has its amount or key, however faulty. */
+        private Optional<String> columnWithFigure(Grid.Line line, Map<String, Integer> columns) {
+            return required.stream()
+                    .skip(1)
+                    .filter(column -> line.cell(columns.get(column)).hasFigure())
+                    .findFirst();
+        }
+
+        /** The column that shows that a line above the header may be a row. Without one it is a title. */
+        private Optional<String> signOfRow(Grid.Line line, Map<String, Integer> columns) {
             Map<String, Integer> needed = new HashMap<>(columns);
             needed.keySet().retainAll(required);
-            return Stream.of(new Row(line, columns), new Row(line, needed))
-                            .anyMatch(row -> reads(row) && !isTitle.test(read.apply(row)))
-                    || required.stream()
-                            .skip(1)
-                            .map(columns::get)
-                            .map(line::cell)
-                            .anyMatch(Grid.Cell::isMeantAsAmount);
+            boolean readsAsRow = Stream.of(new Row(line, columns), new Row(line, needed))
+                    .anyMatch(row -> reads(row) && !isTitle.test(read.apply(row)));
+            return columnWithFigure(line, columns)
+                    .or(() -> readsAsRow ? Optional.of(required.getFirst()) : Optional.empty());
         }
 
         private boolean has(String column) {
@@ -142,13 +147,24 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         List<String> mistakes = new ArrayList<>();
         Optional<Alignment> alignment = header.grid()
                 .separator()
-                .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads, lines));
+                .map(separator -> new Alignment(
+                        separator,
+                        header.headings(),
+                        columns,
+                        layout::reads,
+                        line -> layout.columnWithFigure(line, columns).isPresent(),
+                        lines));
         List<Grid.Line> head = head(header);
         alignment.ifPresent(text -> head.forEach(text::checkHead));
-        adjoiningHeader(head).stream()
-                .filter(line -> layout.isStrayRow(line, columns))
-                .forEach(line -> mistakes.add("row " + line.number()
-                        + ": it is above the header: move it below or, if it is a title, put an empty row after it"));
+        for (Grid.Line line : adjoiningHeader(head)) {
+            layout.signOfRow(line, columns)
+                    .ifPresent(column -> mistakes.add(("row %d: it is above the header, but has %s in the column %s:"
+                                    + " move it below or, if it is a title, put an empty row after it")
+                            .formatted(
+                                    line.number(),
+                                    Texts.quote(line.cell(columns.get(column)).text()),
+                                    column)));
+        }
         Totals totals = new Totals();
         String subject = layout.required().getFirst();
         for (Grid.Line line : lines) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV as people type it, and as scripts write it. A slash stands for the end of a line. */
 class TypedTextTest {
@@ -134,6 +135,11 @@ class TypedTextTest {
             lot;amount;by;deposit;note/a;1;";500;"x y"               | row 2
             lot;amount;note/FR 1;1;"/FR 2;1O;"                       | row 2
             lot;amount;note/FR 1;1;"peak/FR 2;1.200;pipe 12"         | row 2
+            lot;amount;note;by/a;1;"peak/b;1.200;pipe 12"            | row 2
+            lot;amount;note/a;1;"peak/b;50.000/c;$7/d;;pipe 12"      | row 2
+            lot;amount;note/a;1;"peak/FR 2;50.000/end"               | row 2
+            lot;amount;note/a;1;"peak/b;CHF 500;pipe 12"             | row 2
+            lot;amount;"note/a;50.000/end"/c;3                       | row 1
             """)
     void aQuoteThatTakesInOtherRowsIsRefused(String lines, String row) {
         assertThatThrownBy(() -> read(lines)).hasMessageContainingAll(row, "opens a quote");
@@ -153,16 +159,52 @@ class TypedTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a;50.000", "a;500 Euro", "a;-5", "a;€ 1.005", "a;#N", ";98", "a;120;2.000"})
+    @ValueSource(
+            strings = {
+                "a;50.000",
+                "a;500 Euro",
+                "a;-5",
+                "a;€ 1.005",
+                "a;#N",
+                ";98",
+                "a;120;2.000",
+                "a;$500",
+                "a;CHF 500",
+                "a;5k",
+                "a;01. Mär"
+            })
     void soAreThoseWithAFaultOfTheirOwn(String row) {
         assertThatThrownBy(() -> read(row + "/lot;amount;deposit/m;4;"))
                 .hasMessageContaining("row 1: it is above the header");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2027-03-01", "01.03.2027", "1.3.27", "1 March", "March 2027", "11:00", "#12", "EUR"})
-    void aTitleMayHaveADateOrAWordAboveTheAmounts(String cell) {
+    @ValueSource(strings = {"Monday", "EUR", "", ";2027-03-01"})
+    void aTitleHasNoFigureAboveTheAmounts(String cell) {
         assertThat(read("Bids;" + cell + "/lot;amount/a;98")).isEqualTo("a 98.00 -");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027", "2027-03-01", "01.03.2027", "1.3.27", "1 March", "March 2027", "11:00", "#12"})
+    void oneThatHasIsReadOnceItIsSetOffAsTheErrorSays(String cell) {
+        String title = "Bids for March 1, " + cell;
+        assertThatThrownBy(() -> read(title + "/lot,amount/a,98"))
+                .hasMessageContainingAll('"' + cell + "\" in the column amount", "put an empty row after it");
+        assertThat(read(title + "//lot,amount/a,98")).isEqualTo("a 98.00 -");
+        assertThat(read('"' + title + "\"/lot,amount/a,98")).isEqualTo("a 98.00 -");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it has the form of a title such as Bids;Monday", withExceptions = AssertionError.class)
+    void aRowWithNoFigureAboveTheHeaderIsRefused() {
+        assertThatThrownBy(() -> read("a;tbd/lot;amount/m;4")).hasMessageContaining("it is above the header");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it has the form of a sound note of two lines", withExceptions = AssertionError.class)
+    void aRowWithNoFigureBetweenStrayQuotesIsRefused() {
+        assertThatThrownBy(() -> read("lot;amount;note/a;1;\"peak/b;tbd;pipe 12\""))
+                .hasMessageContaining("opens a quote");
     }
 
     @ParameterizedTest
