@@ -93,6 +93,16 @@ public final class Reader {
                 Replies.Successor::cluster);
     }
 
+    /** Whether this cluster has yet to take over from the one before it. Until then it has no accounts and takes no order. */
+    public CompletableFuture<Boolean> awaitsInheritance() {
+        return cluster.roster().epoch() == 1
+                ? CompletableFuture.completedFuture(false)
+                : Futures.map(
+                        ask(0, Call.get(Urls.INHERITANCE), Replies.Inheritance.class)
+                                .agreed(),
+                        Replies.Inheritance::awaited);
+    }
+
     /** Whether a cluster before a handover had an auction of this name. */
     public CompletableFuture<Boolean> isInheritedName(String auction) {
         Call call = Call.get(Urls.inheritedName(Names.check("auction", auction)));

@@ -15,6 +15,7 @@ import gavel.node.watch.Health;
 import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Status;
+import gavel.protocol.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,7 @@ final class Ready extends ClusterAction {
     protected Exit run(Client client) {
         Cluster cluster = client.cluster();
         var successor = client.reader().successor();
+        var awaitsInheritance = client.reader().awaitsInheritance();
         List<CompletableFuture<Heard>> asked = new ArrayList<>();
         for (int validator = 1; validator <= cluster.size(); validator++) {
             for (int shard = 0; shard < cluster.shards(); shard++) {
@@ -72,18 +74,10 @@ final class Ready extends ClusterAction {
                 processes,
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
         int spare = ready - cluster.quorum();
-        // A cluster that is not ready anyway may have too few validators up to say whether it has handed over.
-        Futures.await(
-                        spare >= 0
-                                ? successor
-                                : successor
-                                        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                                        .exceptionally(_ -> Optional.empty()))
-                .ifPresent(heir -> {
-                    throw new Failure(
-                            Exit.FAILED,
-                            "this cluster has handed over to cluster " + heir + ": use that one's cluster file");
-                });
+        answer(successor, spare, Optional.empty()).ifPresent(heir -> {
+            throw new Failure(
+                    Exit.FAILED, "this cluster has handed over to cluster " + heir + ": use that one's cluster file");
+        });
         Report<Readiness> report = new Report<Readiness>()
                 .column("validator", Readiness::validator)
                 .column("name", Readiness::name)
@@ -109,7 +103,20 @@ final class Ready extends ClusterAction {
                                 Limits.ENTRIES_PER_SHARD,
                                 largeEnough,
                                 lowerLimit(cluster.quorum(), processes)));
+        if (answer(awaitsInheritance, spare, false)) {
+            note("It takes no order and no bid: " + Refusal.NOT_INHERITED.explanation()
+                    + ". Until 'gavel exchange hand-over' has succeeded, use the old cluster file.");
+            return Exit.UNAVAILABLE;
+        }
         return spare >= 0 ? Exit.OK : Exit.UNAVAILABLE;
+    }
+
+    /** A cluster that is not ready anyway may have too few validators up to answer. */
+    private static <T> T answer(CompletableFuture<T> asked, int spare, T otherwise) {
+        return Futures.await(
+                spare >= 0
+                        ? asked
+                        : asked.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> otherwise));
     }
 
     /** How many can stop, whichever they are, and leave a quorum that each hear a quorum. */

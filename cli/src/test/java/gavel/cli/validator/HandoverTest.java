@@ -155,6 +155,26 @@ class HandoverTest {
         assertThat(admin.gavel(exchange(NEXT, "accounts")).notes()).doesNotContain("handed over");
     }
 
+    @Test
+    void aClusterThatAwaitsItsHandoverDoesNotAnswerForTheBooks() {
+        admin.ok(exchange(OLD, "pay-out @money.csv --reference paid"));
+        String ready = "exchange ready --cluster " + file(NEXT);
+        List<String> reads = List.of(
+                exchange(NEXT, "accounts"),
+                exchange(NEXT, "payouts"),
+                exchange(NEXT, "payouts --reference paid"),
+                "account show --account @anna --cluster " + file(NEXT));
+
+        reads.forEach(read -> admin.refused(read, 1, "has not yet taken over"));
+        Administrator.Ran early = admin.gavel(ready);
+        assertThat(early.exit()).isEqualTo(3);
+        assertThat(early.notes()).contains("has not yet taken over");
+
+        admin.ok(handOver(OLD, NEXT));
+        admin.ok(ready);
+        reads.forEach(admin::ok);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAuditDoesNotTakeInheritedBalancesAsProved(boolean byAnOldRelease) throws Exception {

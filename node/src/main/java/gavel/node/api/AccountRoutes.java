@@ -10,6 +10,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,6 +110,9 @@ final class AccountRoutes {
                     throw new Problem(
                             Problem.Kind.UNAUTHORIZED,
                             "the pass is more than " + Pass.LIFE.toMinutes() + " minutes off; check your clock");
+                }
+                if (backend.ledger().awaitsInheritance()) {
+                    throw new Problem(Problem.Kind.NOT_FOUND, Refusal.NOT_INHERITED.explanation());
                 }
                 if (!hasApplied(after)) {
                     throw new Problem(Problem.Kind.NOT_READY, "that auction has not ended here");

@@ -66,6 +66,7 @@ public final class Api implements AutoCloseable {
                 get(AUCTION + "/chunks/:chunk", audit::opening),
                 get(Urls.BLOCKS, audit::blocks),
                 get(Urls.SUCCESSOR, audit::successor),
+                get(Urls.INHERITANCE, audit::inheritance),
                 get(Urls.inheritedName(":auction"), audit::inheritedName),
                 get(Urls.checkpoint(":height"), audit::checkpoint),
                 get(Urls.snapshotPage(":height", ":page"), audit::snapshotPage),

@@ -72,6 +72,13 @@ final class AuditRoutes {
         });
     }
 
+    void inheritance(Request request) {
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.Inheritance(backend.ledger().awaitsInheritance())));
+    }
+
     void inheritedName(Request request) {
         String name = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
         CurrentLedger.read(backend, request, () -> {

@@ -515,6 +515,17 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Successor"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/inheritance:
+    get:
+      operationId: inheritance
+      summary: Whether this cluster has yet to take over from the one before it
+      responses:
+        "200":
+          description: It has no proof, so believe 2q - n validators.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Inheritance"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/inherited-names/{auction}:
     get:
       operationId: inheritedName
@@ -1428,6 +1439,11 @@ components:
       required: [holds]
       properties:
         holds: {type: boolean}
+    Replies.Inheritance:
+      type: object
+      required: [awaited]
+      properties:
+        awaited: {type: boolean}
     Replies.InheritedName:
       type: object
       required: [used]

@@ -73,6 +73,9 @@ public final class Replies {
      */
     public record Successor(Optional<Digest> cluster, Optional<CertifiedCheckpoint> proof) {}
 
+    /** Whether this cluster has yet to take over from the one before it. */
+    public record Inheritance(boolean awaited) {}
+
     /** Whether a cluster before a handover had an auction of the name asked about. */
     public record InheritedName(boolean used) {}
 

@@ -144,6 +144,11 @@ public final class Ledger {
         return succession.predecessor();
     }
 
+    /** Whether this cluster was made to take over from another, and has yet to. */
+    public boolean awaitsInheritance() {
+        return succession.awaitsInheritance();
+    }
+
     /** Whether an earlier cluster had an auction of this name. A handover before the upgrade passed on none. */
     public boolean hasInheritedName(String auction) {
         return succession.hasName(auction);
