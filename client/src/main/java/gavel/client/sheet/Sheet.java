@@ -1,5 +1,7 @@
 package gavel.client.sheet;
 
+import static java.util.Objects.requireNonNull;
+
 import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,7 +94,8 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
         private Optional<String> columnWithFigure(Grid.Line line, Map<String, Integer> columns) {
             return required.stream()
                     .skip(1)
-                    .filter(column -> line.cell(columns.get(column)).hasFigure())
+                    .filter(column ->
+                            line.cell(requireNonNull(columns.get(column))).hasFigure())
                     .findFirst();
         }
 
@@ -162,7 +165,8 @@ public record Sheet<T>(List<T> rows, List<String> ignored) {
                                     + " move it below or, if it is a title, put an empty row after it")
                             .formatted(
                                     line.number(),
-                                    Texts.quote(line.cell(columns.get(column)).text()),
+                                    Texts.quote(line.cell(requireNonNull(columns.get(column)))
+                                            .text()),
                                     column)));
         }
         Totals totals = new Totals();
