@@ -10,6 +10,9 @@
 
 Another tester then showed that a bid which the other copy had withdrawn hid what that copy had put down elsewhere. So the answer is no longer reused once any entry has been found since.
 
+**What stays open.** What another copy puts down after the question, or so shortly before it that validators have yet to count it, is missed. Asking for a counted total before every bid would narrow that, and was not built:
+it takes seconds in a rush, and two copies that ask at the same moment would still both find the funds free.
+
 **Cost.** One more read of the account after a find.
 
-**Test.** `LongLivedBidsTest.itsOwnDepositsComeOnTopOfAnotherCopysInAnotherAuction` and the two cases after it.
+**Test.** `LongLivedBidsTest.itsOwnDepositsComeOnTopOfAnotherCopysInAnotherAuction` and the two cases after it. `itCountsWhatAnotherCopyHasJustPutDownInAnotherAuction` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** `bid again` knew that a bid in a later listing supersedes the earlier one on its lot. The check of a file's rows did not.
 
-**Fix.** A superseded bid counts as replaced (`LastWords`). A backup that knows neither amount refuses any on that lot.
+**Fix.** A superseded bid needs `--further`. A backup that knows neither amount refuses any on that lot.
 
-**Cost.** To have the first amount after all takes a new reference, or from such a backup `--force`.
+The first version counted it as replaced. Another tester showed that a file of further bids was then passed over, with exit code 0.
 
-**Test.** `CarryOverTest.norAnAmountThatALowerBidInAListingBetweenTookThePlaceOf`.
+**Cost.** To have the first amount after all takes `--further`, or from such a backup `--force`.
+
+**Test.** `CarryOverTest.norAnAmountThatALowerBidInAListingBetweenTookThePlaceOf` and the case after it.

@@ -161,6 +161,19 @@ class CarryOverTest extends Market {
     }
 
     @Test
+    void butItIsPlacedAsAFurtherBidAndNeverPassedOver() throws IOException {
+        open("both");
+        ok("bid place north 190");
+        postpone(LOTS);
+        ok("bid place north 90");
+        postpone(LOTS);
+        ok("bid place north 90");
+        assertThat(refused("bid send %s", file("first", "lot,amount\nnorth,190\n")))
+                .contains("--further");
+        assertThat(ok("bid place north 190 --further")).contains("acknowledged");
+    }
+
+    @Test
     void whoeverMayForceAnUncomparedListingIsToldOfTheSlipsThatWouldPassToo() throws IOException {
         open("warned");
         ok("bid place north 450 --force");

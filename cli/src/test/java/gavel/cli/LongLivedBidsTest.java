@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program that gets its {@link Bids} while the auction is open, and keeps it past the end. */
 class LongLivedBidsTest extends Market {
@@ -125,6 +126,25 @@ class LongLivedBidsTest extends Market {
             return assertThat(bids.plan(WISHES, true)).allMatch(Bids.Planned::repeat);
         });
         ok("exchange cancel held --reason Done");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it knows what is held only as of its last question", withExceptions = AssertionError.class)
+    void itCountsWhatAnotherCopyHasJustPutDownInAnotherAuction() throws Exception {
+        open("just");
+        ok("exchange list %s --name next --close +1h", file("lots", LOTS));
+        Path other = copy();
+        try {
+            withBids(bids -> {
+                bids.plan(WISHES, false);
+                ok("bid place south 200 --deposit 6000 --auction next --account %s", other);
+                return assertThatThrownBy(() -> bids.place(withDeposit("north", 5_000), false, Progress.NONE))
+                        .hasMessageContaining("has 4000.00 free");
+            });
+        } finally {
+            ok("exchange cancel just --reason Done");
+            ok("exchange cancel next --reason Done");
+        }
     }
 
     private static List<Wish> withDeposit(String lot, int euros) {

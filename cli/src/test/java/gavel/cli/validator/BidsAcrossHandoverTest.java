@@ -51,9 +51,11 @@ class BidsAcrossHandoverTest {
         String exchange = admin.ok("exchange create-key @exchange.key").strip();
         start(1, "--name grid --exchange " + exchange);
         start(2, "--after @1/a/cluster.json");
-        Files.writeString(folder.resolve("money.csv"), "account,amount\nanna,1000\nboris,1000\nclara,1000\n");
+        Files.writeString(
+                folder.resolve("money.csv"),
+                "account,amount\nanna,1000\nboris,1000\nclara,1000\ndora,1000\nemil,1000\n");
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,100\n");
-        for (String name : List.of("anna", "boris", "clara")) {
+        for (String name : List.of("anna", "boris", "clara", "dora", "emil")) {
             Files.writeString(folder.resolve("row.csv"), admin.ok("account create " + name + " --dir @" + name));
             admin.ok("exchange enrol @row.csv" + KEY + OLD);
         }
@@ -70,8 +72,31 @@ class BidsAcrossHandoverTest {
                 + Instant.now().plus(Duration.ofHours(3)).truncatedTo(ChronoUnit.SECONDS);
         admin.ok(postponePeak + KEY + OLD);
         admin.ok(CANCEL_PEAK + KEY + OLD);
+        bidInTwoListings();
         admin.ok("exchange hand-over --to @2/a/cluster.json" + KEY + OLD);
         daily = listed("exchange list @lots.csv --name daily --close +1h");
+    }
+
+    /** Dora's first bid has no receipt. Emil's folder never learns how the first listing ended, as if it had been held. */
+    private static void bidInTwoListings() throws IOException {
+        admin.ok("exchange list @lots.csv --name twice --close +1h" + KEY + OLD);
+        admin.ok("bid place north 90 --account @dora --auction twice" + OLD);
+        try (Stream<Path> files = Files.walk(folder.resolve("dora"))) {
+            for (Path file : files.filter(it -> it.toString().endsWith(".bids") && !it.endsWith("1.bids"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+        admin.ok("bid place north 90 --account @emil --auction twice" + OLD);
+        String second = Json.mapper()
+                .readTree(admin.ok(
+                        "exchange postpone @lots.csv --name twice --reason Fog --close +2h --json" + KEY + OLD))
+                .path("auction")
+                .asText();
+        admin.ok("bid again --account @dora --auction twice" + OLD);
+        admin.ok("bid replace north 30 --account @dora --auction twice" + OLD);
+        admin.ok("bid place north 70 --force --account @emil --auction twice" + OLD);
+        admin.ok("exchange cancel " + second + " --reason Moving" + KEY + OLD);
     }
 
     @AfterAll
@@ -107,6 +132,15 @@ class BidsAcrossHandoverTest {
         admin.refused("bid again" + where, 1, "before the handover");
         admin.ok("bid place north 30 --reference lowered" + where);
         admin.ok("bid place north 80 --reference gone --further --force" + where);
+    }
+
+    @Test
+    void theOldListingsAreTakenInOrderAndOnlyThoseKnownToBePostponedAsOne() throws IOException {
+        String where = " --auction " + listed("exchange list @lots.csv --name twice --close +1h") + NEXT;
+        assertThat(Stream.of("dora", "emil")
+                        .map(name -> admin.gavel("bid place north 90 --account @" + name + where)
+                                .exit()))
+                .containsExactly(2, 0);
     }
 
     @Test

@@ -34,7 +34,7 @@ final class BeforeHandover {
 
     private record Read(Map<Content, List<Word>> byContent, Set<String> changedUnseen) {}
 
-    private record Listing(Views views, long lastStampNs, boolean wasHeld) {}
+    private record Listing(Views views, long lastStampNs, boolean wasHeld, boolean isKnownToHaveEnded) {}
 
     private final Trader trader;
     private final String name;
@@ -80,7 +80,7 @@ final class BeforeHandover {
 
     private synchronized Read read() {
         if (read == null) {
-            List<Views> listings = trader.unlisted(listed)
+            List<Listing> latestFirst = trader.unlisted(listed)
                     .filter(id -> mayHaveTheName(trader.folder().bids(id)))
                     .sorted(Comparator.comparingLong(
                             id -> -trader.folder().bids(id).toFile().lastModified()))
@@ -88,6 +88,12 @@ final class BeforeHandover {
                     .flatMap(this::listing)
                     .sorted(Comparator.comparingLong(Listing::lastStampNs).reversed())
                     .takeWhile(listing -> !listing.wasHeld())
+                    .toList();
+            // Bidding after a postponement notes the earlier listing's end. One with no such note was another day's
+            // auction.
+            List<Views> listings = Stream.concat(
+                            latestFirst.stream().limit(1),
+                            latestFirst.stream().skip(1).takeWhile(Listing::isKnownToHaveEnded))
                     .map(Listing::views)
                     .toList()
                     .reversed();
@@ -114,9 +120,10 @@ final class BeforeHandover {
                             .flatMap(entry -> new TieRanks(store).own(entry).stream())
                             .mapToLong(rank -> rank.stampNs())
                             .max()
-                            .orElse(Long.MAX_VALUE),
+                            .orElseGet(() -> new StoreFiles(trader.folder().bids(id)).begunNs()),
                     store.entries().stream()
-                            .anyMatch(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed))));
+                            .anyMatch(entry -> store.verdict(entry).orElse(null) instanceof Note.Revealed),
+                    store.isComplete())));
         } catch (MalformedException | UncheckedIOException _) {
             return Stream.empty();
         }

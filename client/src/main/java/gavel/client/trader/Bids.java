@@ -121,7 +121,7 @@ public final class Bids {
 
     /** Makes every check that {@link #place} would, but reports further bids and does not refuse them. It seals nothing. */
     public List<Planned> plan(List<Wish> wishes, boolean force) {
-        List<Optional<OwnBid>> takenBack = takenBack(wishes, force);
+        List<Optional<OwnBid>> takenBack = takenBack(wishes, new Consent(force, false));
         Iterator<Planned> rest =
                 placements.preview(without(wishes, takenBack), force).iterator();
         return IntStream.range(0, wishes.size())
@@ -142,7 +142,7 @@ public final class Bids {
      * was before a postponement.
      */
     public Placed place(List<Wish> wishes, Consent consent, Progress progress) {
-        List<Optional<OwnBid>> takenBack = takenBack(wishes, consent.force());
+        List<Optional<OwnBid>> takenBack = takenBack(wishes, consent);
         Placed placed = placements.place(without(wishes, takenBack), consent, progress);
         Iterator<OwnBid> rest = placed.bids().iterator();
         return new Placed(
@@ -375,10 +375,10 @@ public final class Bids {
                 .toList();
     }
 
-    private List<Optional<OwnBid>> takenBack(List<Wish> wishes, boolean force) {
+    private List<Optional<OwnBid>> takenBack(List<Wish> wishes, Consent consent) {
         AuctionStage.requireOpen(stage.lastHeard());
         var _ = accesses.ask();
-        return postponement.takenBack(wishes, force);
+        return postponement.takenBack(wishes, consent);
     }
 
     private static List<Wish> without(List<Wish> wishes, List<Optional<OwnBid>> takenBack) {

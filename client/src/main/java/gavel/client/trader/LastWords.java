@@ -53,6 +53,10 @@ final class LastWords {
                                     .isEmpty());
         }
 
+        boolean isOnlySuperseded(Content form) {
+            return kind == Kind.SUPERSEDED && wish.map(Content::new).equals(Optional.of(form));
+        }
+
         private Word as(Kind other) {
             return new Word(listing, other, lot, wish, history, refused);
         }

@@ -204,7 +204,8 @@ final class Postponement {
      * For each wish, the bid that it would bring back although the trader withdrew or replaced it in a cancelled listing.
      * It throws {@link Mistakes} for a replaced one whose lot has no bid yet, since passing over it would leave nothing.
      */
-    List<Optional<OwnBid>> takenBack(List<Wish> wishes, boolean force) {
+    List<Optional<OwnBid>> takenBack(List<Wish> wishes, Consent consent) {
+        boolean force = consent.force();
         List<AuctionInfo> run = Futures.await(earlier());
         Optional<BeforeHandover> inherited = beforeHandover.filter(listings -> !force && listings.hasBids());
         if (run.isEmpty() && inherited.isEmpty()) {
@@ -226,7 +227,7 @@ final class Postponement {
                         .filter(wish -> !compared.containsKey(new Content(wish)))
                         .toList(),
                 () -> slips(fresh)));
-        return store.locked(() -> takenBack(Repeats.match(store, wishes), compared));
+        return store.locked(() -> takenBack(Repeats.match(store, wishes), compared, consent.further()));
     }
 
     /**
@@ -291,20 +292,22 @@ final class Postponement {
         return listings;
     }
 
-    private List<Optional<OwnBid>> takenBack(List<Repeats.Match> matches, Map<Content, List<Word>> byContent) {
+    private List<Optional<OwnBid>> takenBack(
+            List<Repeats.Match> matches, Map<Content, List<Word>> byContent, boolean further) {
         Map<Content, Deque<Word>> free = new HashMap<>();
         List<Optional<OwnBid>> bids = new ArrayList<>();
         List<String> mistakes = new ArrayList<>();
         for (Repeats.Match match : matches) {
             Content content = new Content(match.wish());
+            boolean lotIsEmpty = views.store().families().onLot(content.lot()).isEmpty();
             Optional<Word> word = Optional.ofNullable(free.computeIfAbsent(
                                     content, _ -> new ArrayDeque<>(byContent.getOrDefault(content, List.of())))
                             .poll())
-                    .filter(it -> match.stored().isEmpty() && it.takesBack(content));
+                    .filter(it -> match.stored().isEmpty() && it.takesBack(content))
+                    // The later bid may have been meant beside it, so it is asked about as any further bid is.
+                    .filter(it -> !it.isOnlySuperseded(content) || (lotIsEmpty && !further));
             boolean withdrawn = word.filter(it -> it.kind() == Kind.WITHDRAWN).isPresent();
-            if (word.isPresent()
-                    && !withdrawn
-                    && views.store().families().onLot(content.lot()).isEmpty()) {
+            if (word.isPresent() && !withdrawn && lotIsEmpty) {
                 mistakes.add(match.wish()
                         .mistake(
                                 "amount",

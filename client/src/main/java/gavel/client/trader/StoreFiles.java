@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,11 @@ final class StoreFiles {
         DurableFiles.createSecret(
                 file(count + 1), Wire.encode(new Stored(VERSION, CHECKSUM.hashRaw(bytes, 0, bytes.length), bytes)));
         count++;
+    }
+
+    /** By the first file's date, which a copy may have reset. */
+    long begunNs() {
+        return TimeUnit.MILLISECONDS.toNanos(file(1).toFile().lastModified());
     }
 
     /** Makes every file unread. */
