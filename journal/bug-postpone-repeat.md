@@ -49,3 +49,11 @@ Before it cancels, the command now notes which auction it means, under a keyed d
 
 **What stays open.** Without that note, as in another folder, the ledger and the command are exactly those of one whole postponement and then a second with a date. 2.0.0's manual tells the exchange to postpone again in just that way,
 so it must go through. A cancellation that carried the digest into the ledger would narrow this, and was not built. It would not end it, since the first attempt may reach no validator. `norFromAnotherFolder` is expected to fail.
+
+## A refusal for want of `--id` left the first attempt alive
+
+Another independent model tester postponed a second time with no quorum, with the first one's reason and one more lot. Its repeat from a folder without notes exited with 2 and asked for `--id`.
+When the quorum returned, the first attempt cancelled the auction. That verdict depends on the folder, so an earlier attempt can have passed it, but it did not end earlier attempts as the other refusals do.
+Now it does, and so does the refusal that rests on the note of a command's aim. `andOneThatNeedsItsIdOnlyInThatFolder` shows the first.
+
+**Cost.** These refusals take two orders, and exit with 3 if there is no quorum. Like the others, they also end any other cancellation of that auction that is still on its way.

@@ -271,6 +271,23 @@ class PostponeTest extends Market {
         ok("exchange cancel frost --reason Done");
     }
 
+    @Test
+    void andOneThatNeedsItsIdOnlyInThatFolder() throws Exception {
+        open("thaw");
+        String postpone = "exchange postpone %s --name thaw --close %s --reason Outage";
+        ok(postpone, file("lots", LOTS), "+2h");
+        Order onItsWay = signNow(new Instruction.Cancel(auction().id(), "Outage"));
+        Files.createDirectory(folder.resolve("blank"));
+        assertThat(refused(
+                        postpone,
+                        file("blank/lots", "lot,reserve\neast,9\n"),
+                        Instant.now().plusSeconds(10_800)))
+                .contains("could be a repeat");
+
+        assertThat(arrive(onItsWay)).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
+        ok("exchange cancel thaw --reason Done");
+    }
+
     private static Order signNow(Instruction attempt) {
         Cluster keys = cluster.folder().cluster();
         long height = withCluster(client -> IntStream.rangeClosed(1, keys.size())

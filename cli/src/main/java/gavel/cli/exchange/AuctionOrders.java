@@ -206,7 +206,7 @@ final class AuctionOrders {
                 }
                 Digest words = notes().postponement(listing, fromNow, reserves, reason);
                 if (meant == null && !notes().aimOf(words).orElse(old.id()).equals(old.id())) {
-                    throw couldBeARepeat("that was given here for an earlier " + old.name(), old);
+                    throw refusal(client, couldBeARepeat("that was given here for an earlier " + old.name(), old));
                 }
                 if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
                     throw refusal(
@@ -243,12 +243,15 @@ final class AuctionOrders {
 
         private void refuseUnlessMeant(Client client, List<AuctionInfo> all, AuctionInfo old, Listing listing) {
             if (meant == null) {
+                // No attempt at this command can have passed this check, so there is none to end.
+                if (isInherited(client, old.name())) {
+                    throw new IllegalArgumentException(couldBeARepeat("from before the handover", old));
+                }
                 earlierMeaning(client, all, listing)
                         .map(first -> "for the %s whose close was set for %s"
                                 .formatted(first.name(), Words.time(first.closeNs())))
-                        .or(() -> Optional.of("from before the handover").filter(_ -> isInherited(client, old.name())))
                         .ifPresent(which -> {
-                            throw couldBeARepeat(which, old);
+                            throw refusal(client, couldBeARepeat(which, old));
                         });
             } else if (!meant.equals(old.id().toString())) {
                 throw refusal(
@@ -258,9 +261,8 @@ final class AuctionOrders {
             }
         }
 
-        private static IllegalArgumentException couldBeARepeat(String which, AuctionInfo old) {
-            return new IllegalArgumentException(
-                    "nothing was changed: this command could be a repeat of one %s. %s".formatted(which, advice(old)));
+        private static String couldBeARepeat(String which, AuctionInfo old) {
+            return "nothing was changed: this command could be a repeat of one %s. %s".formatted(which, advice(old));
         }
 
         private static String advice(AuctionInfo old) {
