@@ -12,8 +12,8 @@ The page then previews the file again. An affirmation of what was shown is no su
 **The same mistake elsewhere.** A file of withdrawals had no check at all, so a row that was shown as given before could take out a bid that had come back. `withdrawAsPlanned` shares the check.
 An unchanged row whose bid this folder had changed was left out without a word, though it had been agreed. It now stops the plan too. The command line has no preview, and asks for no confirmation.
 
-**Cost.** Confirming a file takes one more comparison. If validators are silent it waits until that gives up, which takes 8 s for each one under way, but only a second in the last 30 s.
-The plan is then sent as shown, and overrides an earlier change that the desk could not hear of. A program that keeps changing a bid can keep a plan with that bid from being confirmed.
+**Cost.** Confirming a file takes one more comparison. If validators are silent or slow it waits [a second](bug-desk-confirmed-file-unstored-in-outage.md).
+The plan is then sent as shown, and overrides an earlier change that the desk could not hear of. A program that keeps changing a bid can keep a plan of prices with that bid from being confirmed, but [not one of withdrawals](bug-desk-withdraw-file-never-gets-in.md).
 
 **Test.** In `meant.test.ts`, "an unchanged row does not bring back a bid" and the case after it, and `HeldChangeTest.aPlanOutlastsItsOwnFirstTryAndTheStandbysAffirmation`.
 Three tests had demanded that an outdated plan be sent. Each now demands that it is refused, and that a new plan ends as the file says: "a re-price makes only the changes that its preview showed",

@@ -27,6 +27,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -185,6 +188,48 @@ class HeldChangeTest extends Market {
                         .getFirst()
                         .describe())
                 .isEqualTo("acknowledged");
+    }
+
+    @Test
+    void aPlannedWithdrawalTakesOutABidThatWasRepricedSinceThePreview() throws IOException {
+        Path standby = standby("repriced");
+        List<Bids.PlannedChange> plan = withBids(bids -> bids.planWithdrawing(List.of(BidName.of("north"))));
+        ok("bid replace north 110");
+        ok("bid replace north 120 --account %s", standby);
+        withBids(bids -> bids.withdrawAsPlanned(plan, Progress.NONE));
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    @Test
+    void aPlanIsStoredBeforeAStalledComparisonGivesUp() throws IOException {
+        Path standby = standby("stalled");
+        List<Repricing> lower = List.of(new Repricing(BidName.of("north"), new Money(5_000), Optional.empty()));
+        List<Bids.PlannedChange> prices = withBids(bids -> bids.planReplacing(lower, false));
+        isStoredInAStall(bids -> bids.replaceAsPlanned(prices, false, Progress.NONE));
+        assertThat(latest(standby)).containsExactly("50.00");
+        List<Bids.PlannedChange> withdrawals = withBids(bids -> bids.planWithdrawing(List.of(BidName.of("north"))));
+        isStoredInAStall(bids -> bids.withdrawAsPlanned(withdrawals, Progress.NONE));
+        assertThat(latest(standby)).containsExactly("");
+    }
+
+    private void isStoredInAStall(Consumer<Bids> confirming) {
+        withBids(bids -> {
+            weather.withStalledComparisons(() -> {
+                        var sent =
+                                CompletableFuture.runAsync(() -> confirming.accept(bids), Thread::startVirtualThread);
+                        // A stalled comparison gives up after 8 s.
+                        long endNs = System.nanoTime() + Duration.ofSeconds(7).toNanos();
+                        while (!bids.hasUnfinished() && System.nanoTime() < endNs) {
+                            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+                        }
+                        assertThat(bids.hasUnfinished())
+                                .as("the change is stored")
+                                .isTrue();
+                        return sent;
+                    })
+                    .join();
+            return bids;
+        });
     }
 
     @Test

@@ -142,7 +142,16 @@ final class Weather implements SocketWatcher {
 
     /** They are too busy to list entries, for as many questions as a client asks in a second and a half. */
     <T> T withSlowComparisons(Supplier<T> work) {
-        busyAnswers.set(60);
+        return busyFor(60, work);
+    }
+
+    /** The same for as long as the work takes. */
+    <T> T withStalledComparisons(Supplier<T> work) {
+        return busyFor(Integer.MAX_VALUE, work);
+    }
+
+    private <T> T busyFor(int questions, Supplier<T> work) {
+        busyAnswers.set(questions);
         try {
             return work.get();
         } finally {

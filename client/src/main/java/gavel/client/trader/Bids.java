@@ -193,15 +193,15 @@ public final class Bids {
     }
 
     /**
-     * Makes every change of a plan, repeats too. It compares first, and sends none if any copy of the folder is then known to
-     * have changed one of the bids since.
+     * Makes every change of a plan, repeats too. It compares for up to a second, and sends none if any copy of the folder is
+     * then known to have changed one of the bids since.
      */
     public List<OwnBid> replaceAsPlanned(List<PlannedChange> plan, boolean force, Progress progress) {
         List<Repricing> repricings = plan.stream().map(Repricing::of).toList();
         return replaced(repricings, changes.replaceAsPlanned(plan, repricings, force, progress));
     }
 
-    /** The same for a plan of withdrawals. */
+    /** The same for a plan of withdrawals, which is out of date only if a bid that it showed as withdrawn has come back. */
     public Withdrawn withdrawAsPlanned(List<PlannedChange> plan, Progress progress) {
         return withdrawn(changes.withdrawAsPlanned(plan, progress));
     }

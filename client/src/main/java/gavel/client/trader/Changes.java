@@ -55,15 +55,23 @@ record Changes(
         return change(List.of(), renewing(findAsPlanned(plan)), this::withdrawing, progress);
     }
 
-    /** Compares first, and throws {@link Mistakes} if a bid is no longer as the plan showed it. */
+    /**
+     * Throws {@link Mistakes} if a bid is no longer as the plan showed it. A bid that was shown as standing is withdrawn at
+     * any price. It compares only briefly, since nothing is stored yet.
+     */
     private List<Target> findAsPlanned(List<Bids.PlannedChange> plan) {
         List<Target> bids = find(
                 plan.stream()
                         .map(change -> BidName.of(change.slot().toString()))
                         .toList(),
                 _ -> false);
-        dispatch.comparisons().asTimeAllows();
-        List<String> mistakes = store.locked(() -> IntStream.range(0, plan.size())
+        int[] checked = IntStream.range(0, plan.size())
+                .filter(i -> plan.get(i).to().isPresent() || plan.get(i).repeat())
+                .toArray();
+        if (checked.length > 0) {
+            var _ = Comparisons.atMostBriefly(dispatch.comparisons().next());
+        }
+        List<String> mistakes = store.locked(() -> IntStream.of(checked)
                 .mapToObj(i -> revisions.outdated(
                         store.families().of(bids.get(i).bid()),
                         plan.get(i).slot(),

@@ -4,7 +4,6 @@ import gavel.client.ClusterException;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
 import gavel.client.Reader;
-import gavel.client.Times;
 import gavel.client.trader.BidStore.Sealed;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
@@ -112,15 +111,6 @@ final class Comparisons {
     static Outcome atMostBriefly(CompletableFuture<Outcome> begun) {
         Outcome late = new Outcome(Optional.of(new ClusterException(false, "too few validators answered in time")));
         return Futures.join(begun.copy().completeOnTimeout(late, BRIEF.toMillis(), TimeUnit.MILLISECONDS));
-    }
-
-    /** Waits for one that may be done without. So near the close that a slow one could outlast it, it waits only briefly. */
-    void asTimeAllows() {
-        CompletableFuture<Outcome> begun = next();
-        long nowNs = Times.nowNs()
-                + Futures.join(trader.client().clock().aheadNsSoon()).orElse(0L);
-        boolean pressed = stage.lastHeard().closeNs() - nowNs < Futures.PATIENCE.toNanos();
-        var _ = pressed ? atMostBriefly(begun) : Futures.join(begun);
     }
 
     /** Does nothing until a comparison has shown which key the auction takes. */
