@@ -12,6 +12,8 @@ So does `bid replace`: without the listing an amount cannot be checked for slips
 **What lost.** A first draft took that auction for open and carried on. If the validators came back meanwhile, it could report success from an old listing.
 The second passed over ended auctions of the name, and another independent model tester had the repeat of yesterday's withdrawal take out today's bid. The folder cannot always tell held from cancelled, so with several the command now asks for the id.
 
+**Still open.** Since `bid replace` stores nothing, `bid again` places the old amount after a postponement. Storing it was not tried, for the reason above. `CarryOverTest.soIsALowerPriceThatWasGivenWhileNoValidatorAnswered` is expected to fail.
+
 **Cost.** None.
 
 **Test.** `CarryOverTest.soIsAWithdrawalThatWasGivenWhileNoValidatorAnswered`.

@@ -6,8 +6,8 @@
 
 **Cause.** A comparison tries each key, and gave the newest one's refusal.
 
-**Fix.** It starts with the key that signed the folder's entries there. A folder with none there still starts with the newest.
+**Fix.** It starts with the key that signed the folder's entries there. For a folder with none there, a validator says that the auction is archived before it objects to the key.
 
-**Cost.** None.
+**Cost.** One lookup in the store for a question that is refused.
 
 **Test.** `ArchivedBidsTest`.

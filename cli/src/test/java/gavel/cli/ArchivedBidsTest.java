@@ -6,6 +6,7 @@ import gavel.client.Futures;
 import gavel.core.Peer;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,8 @@ class ArchivedBidsTest extends Market {
         ok("auction results --wait");
         ok("exchange settlement");
         ok("exchange change-key old %s", json("account new-key").path("key").asText());
+        Path keysOnly = copy();
+        Files.move(keysOnly.resolve("bids"), folder.resolve("lost"));
         List<Node> nodes = new ArrayList<>();
         try {
             for (Path config : archiveEverywhere()) {
@@ -34,6 +37,9 @@ class ArchivedBidsTest extends Market {
                     () -> run("bid receipt north --out %s", folder.resolve("receipt.json")),
                     it -> it.exit() == Exit.UNAVAILABLE.code());
             assertThat(receipt.err()).contains("archived").doesNotContain("another key");
+            Ran bare = onceCurrent(
+                    () -> run("bid list --account %s", keysOnly), it -> it.exit() == Exit.UNAVAILABLE.code());
+            assertThat(bare.err()).contains("archived").doesNotContain("another key");
         } finally {
             nodes.forEach(Node::close);
         }

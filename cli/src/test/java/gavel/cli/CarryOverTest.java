@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a postponement takes to the new auction, and what it names as left behind. */
 class CarryOverTest extends Market {
@@ -60,6 +61,17 @@ class CarryOverTest extends Market {
         postpone(THREE);
         run("bid again");
         assertThat(json("bid list")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an amount that cannot be checked against the listing is not stored",
+            withExceptions = AssertionError.class)
+    void soIsALowerPriceThatWasGivenWhileNoValidatorAnswered() throws IOException {
+        bidOnTwo("dim");
+        weather.withoutValidators(() -> run("bid replace north 90"));
+        postpone(THREE);
+        assertThat(run("bid again").out()).doesNotContain("190.00");
     }
 
     @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command to a successor may be a repeat of one for its predecessor's auctions. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -53,9 +54,9 @@ class BidsAcrossHandoverTest {
         start(2, "--after @1/a/cluster.json");
         Files.writeString(
                 folder.resolve("money.csv"),
-                "account,amount\nanna,1000\nboris,1000\nclara,1000\ndora,1000\nemil,1000\n");
+                "account,amount\nanna,1000\nboris,1000\nclara,1000\ndora,1000\nemil,1000\nfrida,1000\n");
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,100\n");
-        for (String name : List.of("anna", "boris", "clara", "dora", "emil")) {
+        for (String name : List.of("anna", "boris", "clara", "dora", "emil", "frida")) {
             Files.writeString(folder.resolve("row.csv"), admin.ok("account create " + name + " --dir @" + name));
             admin.ok("exchange enrol @row.csv" + KEY + OLD);
         }
@@ -66,6 +67,7 @@ class BidsAcrossHandoverTest {
         admin.ok("bid place north 80 --reference gone --further --account @clara --auction daily" + OLD);
         admin.ok("bid replace lowered 30 --account @clara --auction daily" + OLD);
         admin.ok("bid withdraw gone --account @clara --auction daily" + OLD);
+        withdrawAfterABackup();
         admin.ok("exchange cancel daily --reason Moving" + KEY + OLD);
         admin.ok("exchange list @lots.csv --name peak --close +1h" + KEY + OLD);
         postponePeak = "exchange postpone @lots.csv --name peak --reason Fault --close "
@@ -75,6 +77,17 @@ class BidsAcrossHandoverTest {
         bidInTwoListings();
         admin.ok("exchange hand-over --to @2/a/cluster.json" + KEY + OLD);
         daily = listed("exchange list @lots.csv --name daily --close +1h");
+    }
+
+    private static void withdrawAfterABackup() throws IOException {
+        admin.ok("bid place north 90 --account @frida --auction daily" + OLD);
+        Path frida = folder.resolve("frida");
+        try (Stream<Path> files = Files.walk(frida)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, folder.resolve("backup").resolve(frida.relativize(file)));
+            }
+        }
+        admin.ok("bid withdraw north --account @frida --auction daily" + OLD);
     }
 
     /** Dora's first bid has no receipt. Emil's folder never learns how the first listing ended, as if it had been held. */
@@ -132,6 +145,16 @@ class BidsAcrossHandoverTest {
         admin.refused("bid again" + where, 1, "before the handover");
         admin.ok("bid place north 30 --reference lowered" + where);
         admin.ok("bid place north 80 --reference gone --further --force" + where);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the old cluster and the other copy know of the withdrawal",
+            withExceptions = AssertionError.class)
+    void norFromABackupThatNeverSawItTakenBack() {
+        assertThat(admin.gavel("bid place north 90 --account @backup --auction " + daily + NEXT)
+                        .exit())
+                .isNotZero();
     }
 
     @Test

@@ -100,11 +100,12 @@ final class OwnEntryRoute {
         VerifyingKey key = asked.question().key();
         if (objection(auction, key).isPresent()) {
             // This process may be a block behind an order that the asker has seen confirmed.
-            CurrentLedger.read(
-                    backend,
-                    request,
-                    () -> request.fail(objection(auction, key)
-                            .orElseGet(() -> new Problem(Problem.Kind.NOT_READY, "it was behind; ask again"))));
+            CurrentLedger.read(backend, request, () -> {
+                // No other key would help then.
+                backend.requireUnarchived(auction);
+                request.fail(objection(auction, key)
+                        .orElseGet(() -> new Problem(Problem.Kind.NOT_READY, "it was behind; ask again")));
+            });
             return;
         }
         String account = backend.ledger().account(key).orElseThrow().name();
