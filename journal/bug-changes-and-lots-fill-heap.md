@@ -23,8 +23,8 @@ A replacement of a missing bid then still took 770 bytes. So a chunk now lets go
 With 2,800 MiB, 3.49 million such replacements then left at most 2,390 MiB live in the opening. The standard day's 1.5 million bids, sent steadily over 240 s to
 four such validators, missed none.
 
-The tester's script for lots ends as a failed set-up at its default of four auctions on 600 MiB. Nobody runs out of memory, but it wants all 200,000 receipts and got 161,165. The others were probably answered `busy`, now that lots take
-room, but it does not say. With three auctions, in the last of which 2.0.0 died, it passes.
+The tester's script for lots ends as a failed set-up at its default of four auctions on 600 MiB. Nobody runs out of memory, but it wants all 200,000 receipts and gets about 165,000, now that lots take
+room. A copy that accepts fewer only if every validator then answers `busy` passes. So does the script itself with three auctions, in the last of which 2.0.0 died.
 
 **Cost.** A witness reads its chunks' bodies from the entries again after the unlock, as a third of the validators already did. An auction that does not close next has no chunks made ready.
 

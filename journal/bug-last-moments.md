@@ -14,4 +14,6 @@ validator's word for when it came. They see the same if it lies, and took the bi
 
 Such a bid has no receipt and does not count, so its trader is told the truth.
 
-**Test.** `LastMomentsTest.aValidatorVotesForABidThatReachedItBeforeTheClose` is expected to fail.
+With only 14 validators up, one fast clock ends bidding for all. That validator could go on only on its peers' word for the time, and it cannot tell its own fast clock from their slow or false ones. Nothing was built for this.
+
+**Tests.** `LastMomentsTest.aValidatorVotesForABidThatReachedItBeforeTheClose` and `aValidatorStillVotesWhileOnlyItsOwnClockHasReachedTheClose` are expected to fail.

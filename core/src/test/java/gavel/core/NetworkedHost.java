@@ -37,10 +37,12 @@ public final class NetworkedHost extends VirtualHost {
     }
 
     public static void heartbeat(Self self, int from, long backlogNs) {
+        heartbeat(self, from, backlogNs, self.host().wallNs());
+    }
+
+    public static void heartbeat(Self self, int from, long backlogNs, long wallNs) {
         self.liveness().heard(from);
-        self.liveness()
-                .heartbeat(
-                        from, new Message.Heartbeat(self.host().wallNs(), true, backlogNs, false, Integer.MAX_VALUE));
+        self.liveness().heartbeat(from, new Message.Heartbeat(wallNs, true, backlogNs, false, Integer.MAX_VALUE));
     }
 
     /** Makes every job take so many times as long. */

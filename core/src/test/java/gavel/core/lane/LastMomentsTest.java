@@ -7,6 +7,7 @@ import static gavel.core.lane.Batches.first;
 import static gavel.core.lane.Batches.times;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.NetworkedHost;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import java.util.List;
@@ -25,6 +26,19 @@ class LastMomentsTest {
         bench.runUntil(CLOSE_MS - 5);
         bench.send(1, bid(1));
         assertThat(bench.run(500)).contains("vote 1.1#1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a validator seals by its own clock, so with a bare quorum one fast clock ends bidding for all",
+            withExceptions = AssertionError.class)
+    void aValidatorStillVotesWhileOnlyItsOwnClockHasReachedTheClose() {
+        bench.runUntil(CLOSE_MS - 100);
+        List<Integer> peers = bench.inEarshot;
+        bench.inEarshot = List.of();
+        peers.forEach(peer -> NetworkedHost.heartbeat(bench.self, peer, 0, Batches.ns(CLOSE_MS - 5_000)));
+        bench.run(200);
+        assertThat(bench.propose(first(bid(1)))).contains("vote 2.1#1");
     }
 
     @Test
