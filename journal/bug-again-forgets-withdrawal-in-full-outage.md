@@ -14,6 +14,6 @@ The second passed over ended auctions of the name, and another independent model
 
 **Still open.** Since `bid replace` stores nothing, `bid again` places the old amount after a postponement. Storing it was not tried, for the reason above. `CarryOverTest.soIsALowerPriceThatWasGivenWhileNoValidatorAnswered` is expected to fail.
 
-**Cost.** None.
+**Cost.** After a postponement, a withdrawal in a full outage needs the auction's id.
 
 **Test.** `CarryOverTest.soIsAWithdrawalThatWasGivenWhileNoValidatorAnswered`.

@@ -14,4 +14,6 @@
 
 **Cost.** One more read in `exchange ready`, in a cluster that has a predecessor. A script that waits for that command before it hands over must read `ready` and `needed` from `--json`.
 
-**Test.** `HandoverTest.aClusterThatAwaitsItsHandoverDoesNotAnswerForTheBooks`.
+**A fault in the fix.** The next tester left up only two validators that had missed a handover, and `ready` said that it was still awaited. It now says so only if a quorum is ready.
+
+**Tests.** `HandoverTest.aClusterThatAwaitsItsHandoverDoesNotAnswerForTheBooks` and `aMinorityIsNotBelievedThatTheHandoverIsStillAwaited`.

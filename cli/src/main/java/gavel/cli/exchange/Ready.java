@@ -103,7 +103,8 @@ final class Ready extends ClusterAction {
                                 Limits.ENTRIES_PER_SHARD,
                                 largeEnough,
                                 lowerLimit(cluster.quorum(), processes)));
-        if (answer(awaitsInheritance, spare, false)) {
+        // Fewer than a quorum may have missed the handover.
+        if (spare >= 0 && Futures.await(awaitsInheritance)) {
             note("It takes no order and no bid: " + Refusal.NOT_INHERITED.explanation()
                     + ". Until 'gavel exchange hand-over' has succeeded, use the old cluster file.");
             return Exit.UNAVAILABLE;

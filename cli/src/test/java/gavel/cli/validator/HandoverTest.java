@@ -175,6 +175,16 @@ class HandoverTest {
         reads.forEach(admin::ok);
     }
 
+    @Test
+    void aMinorityIsNotBelievedThatTheHandoverIsStillAwaited() throws Exception {
+        start(TRIAL, "--after " + file(OLD), 2);
+        admin.stop(TRIAL + "/a/validator-0.json", TRIAL + "/b/validator-0.json");
+
+        Administrator.Ran ready = admin.gavel("exchange ready --cluster " + file(TRIAL));
+        assertThat(ready.exit()).isEqualTo(3);
+        assertThat(ready.notes()).doesNotContain("has not yet taken over");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAuditDoesNotTakeInheritedBalancesAsProved(boolean byAnOldRelease) throws Exception {
@@ -274,8 +284,12 @@ class HandoverTest {
 
     /** All three make the quorum, so that an answer with no proof takes them all. */
     private Cluster start(int cluster, String options) throws Exception {
+        return start(cluster, options, MEMBERS.size());
+    }
+
+    private Cluster start(int cluster, String options, int threshold) throws Exception {
         MEMBERS.forEach(name -> admin.init(cluster, name, 1, ""));
-        Cluster made = admin.holdCeremony(cluster, MEMBERS, options + " --threshold 3");
+        Cluster made = admin.holdCeremony(cluster, MEMBERS, options + " --threshold " + threshold);
         admin.start(MEMBERS.stream()
                 .map(name -> cluster + "/" + name + "/validator-0.json")
                 .toArray(String[]::new));
