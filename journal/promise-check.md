@@ -458,6 +458,25 @@ A standard day with greedy accounts and full lanes missed 658 bids on separate m
 and the other 7 missed none. That limit is the generator's, so three load processes on each host make a test that is at least as strict. With a new seed, that day missed 4.
 The 4 are not explained. Nor are 22 misses in an earlier run at a722e7bd, on a host that stayed under its limit.
 
+## The last changes to 3.0.0
+
+Independent model testers wrote the scripts and checkers. 95a14b6b is the last change to the code, and differs from 94c6a9ab in one condition of `exchange ready`.
+
+| check | commit | outcome |
+| --- | --- | --- |
+| a record under load and faults: 5 of 7, two shards, and one liar | 94c6a9ab | held, on 52 settled auctions and 13,480 entries with a receipt. It reports bids that miss the close, and does not fail on them |
+| a running cluster of 2.0.0 with an open auction, upgraded by the changelog | 94c6a9ab | winners, balances, receipts and audits held |
+| the whole day on 21 validators, 7 killed | 95a14b6b | no bid missed, results in 5.6 s, and the audit passed |
+| the same, calm, three times | b076bcb1 | every promise held, and the one day that was audited passed |
+| 76 scripts that had shown bugs of 2.0.0 | cbc54e38 | 74 pass. The others show the known issues of a hundred large accounts and of too many empty disks |
+| five more that need many cores | 94c6a9ab | all pass. The one for old bids in an overload fails on fewer cores, which is a known issue |
+| 5,371 new simulated days | b076bcb1 | every invariant held |
+
+Two of the 76 are copies with an adapted set-up: [many lots](bug-changes-and-lots-fill-heap.md) and [a receipt after a crash](bug-receipt-lookup-after-crash.md).
+
+The client that was written from 2.0.0's wire format alone fails its seven fault scenarios. It sends a second change with no revision, which is now refused, and its model has the old rule for deposits.
+With one run at a time, every complaint was traced to those two, but for one missed bid that was sent 2.5 s before the close.
+
 ## Not checked here
 
 Real power loss, several shards on separate machines, and traffic between validators. Secrecy is seen only in what is published.
