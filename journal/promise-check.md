@@ -468,6 +468,7 @@ Independent model testers wrote the scripts and checkers. 95a14b6b is the last c
 | a running cluster of 2.0.0 with an open auction, upgraded by the changelog | 94c6a9ab | winners, balances, receipts and audits held |
 | the whole day on 21 validators, 7 killed | 95a14b6b | no bid missed, results in 5.6 s, and the audit passed |
 | the same, calm, three times | b076bcb1 | every promise held, and the one day that was audited passed |
+| 7,500 bids on 4 validators in 32 shards, which is 128 processes, with no warm-up | 95a14b6b | every promise held, and no bid was missed |
 | 76 scripts that had shown bugs of 2.0.0 | cbc54e38 | 74 pass. The others show the known issues of a hundred large accounts and of too many empty disks |
 | five more that need many cores | 94c6a9ab | all pass. The one for old bids in an overload fails on fewer cores, which is a known issue |
 | 5,371 new simulated days | b076bcb1 | every invariant held |
