@@ -1,6 +1,6 @@
-import gavel.client.trader.BidName;
+import gavel.client.former.BidName;
 import gavel.client.trader.Progress;
-import gavel.client.trader.Repricing;
+import gavel.client.former.Repricing;
 import java.util.Optional;
 import java.util.stream.IntStream;
 

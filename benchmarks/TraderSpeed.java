@@ -1,12 +1,12 @@
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.trader.AccountFolder;
-import gavel.client.trader.Bids;
-import gavel.client.trader.Consent;
-import gavel.client.trader.OwnBid;
+import gavel.client.former.AccountFolder;
+import gavel.client.former.Bids;
+import gavel.client.former.Consent;
+import gavel.client.former.OwnBid;
 import gavel.client.trader.Progress;
-import gavel.client.trader.Trader;
+import gavel.client.former.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Sealer;

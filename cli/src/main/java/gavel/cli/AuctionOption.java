@@ -2,7 +2,7 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.trader.Trader;
+import gavel.client.former.Trader;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import java.util.ArrayList;

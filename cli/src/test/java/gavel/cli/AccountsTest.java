@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Views;
-import gavel.client.trader.AccountFolder;
+import gavel.client.former.AccountFolder;
 import gavel.client.trader.Wish;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;

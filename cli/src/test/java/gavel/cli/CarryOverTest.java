@@ -2,8 +2,8 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.trader.BidStore;
-import gavel.client.trader.Bids;
+import gavel.client.former.BidStore;
+import gavel.client.former.Bids;
 import gavel.protocol.api.Reason;
 import java.io.IOException;
 import java.nio.file.Path;

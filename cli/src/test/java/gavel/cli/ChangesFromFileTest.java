@@ -2,7 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.trader.OwnBid;
+import gavel.client.former.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;

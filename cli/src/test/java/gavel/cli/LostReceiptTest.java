@@ -3,11 +3,11 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Futures;
-import gavel.client.trader.AccountFolder;
-import gavel.client.trader.Bids;
-import gavel.client.trader.OwnBid;
+import gavel.client.former.AccountFolder;
+import gavel.client.former.Bids;
+import gavel.client.former.OwnBid;
+import gavel.client.former.Trader;
 import gavel.client.trader.Progress;
-import gavel.client.trader.Trader;
 import gavel.protocol.file.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import gavel.client.trader.Bids;
-import gavel.client.trader.OwnBid;
+import gavel.client.former.Bids;
+import gavel.client.former.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;

@@ -2,8 +2,8 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.trader.AccountFolder;
-import gavel.client.trader.Trader;
+import gavel.client.former.AccountFolder;
+import gavel.client.former.Trader;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;

@@ -3,8 +3,8 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import gavel.client.trader.Bids;
-import gavel.client.trader.OwnBid;
+import gavel.client.former.Bids;
+import gavel.client.former.OwnBid;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.Reason;
 import java.io.IOException;

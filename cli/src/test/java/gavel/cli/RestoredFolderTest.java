@@ -2,9 +2,9 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.trader.Bids;
+import gavel.client.former.Bids;
+import gavel.client.former.UnknownBid;
 import gavel.client.trader.Progress;
-import gavel.client.trader.UnknownBid;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Futures;
 import gavel.client.Times;
-import gavel.client.trader.AccountFolder;
-import gavel.client.trader.Bids;
-import gavel.client.trader.OwnBid;
+import gavel.client.former.AccountFolder;
+import gavel.client.former.Bids;
+import gavel.client.former.OwnBid;
+import gavel.client.former.Trader;
 import gavel.client.trader.Progress;
-import gavel.client.trader.Trader;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Change;
 import java.io.IOException;

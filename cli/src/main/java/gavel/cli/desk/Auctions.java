@@ -2,7 +2,7 @@ package gavel.cli.desk;
 
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.trader.AccountFolder;
+import gavel.client.former.AccountFolder;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.FileFormat;
 import gavel.wire.Digest;

@@ -3,7 +3,7 @@ package gavel.cli.desk;
 import gavel.cli.Exit;
 import gavel.cli.trade.TraderAction;
 import gavel.client.Client;
-import gavel.client.trader.Trader;
+import gavel.client.former.Trader;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;

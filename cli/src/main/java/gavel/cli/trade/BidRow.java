@@ -2,9 +2,9 @@ package gavel.cli.trade;
 
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
+import gavel.client.former.OwnBid;
+import gavel.client.former.UnknownBid;
 import gavel.client.sheet.Report;
-import gavel.client.trader.OwnBid;
-import gavel.client.trader.UnknownBid;
 import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Digest;

@@ -37,7 +37,7 @@ public record Wish(String lot, Money amount, Optional<Money> deposit, String ref
     }
 
     /** Says where a mistake in this bid is. */
-    String mistake(String column, String problem) {
+    public String mistake(String column, String problem) {
         return row.map(number -> "row " + number + ", column " + column).orElse("lot " + lot) + ": " + problem;
     }
 
