@@ -15,7 +15,12 @@ public enum Reason {
     BUSY("this validator has more than it can take now"),
     NO_QUORUM("this validator does not reach a quorum"),
     NOT_READY("this validator is still catching up"),
-    OVERTAKEN("another client has changed the bid since this change was given");
+    /** No validator gives it now. It keeps its place because reasons are sent and stored by number. */
+    OVERTAKEN("another client has changed the bid since this change was given"),
+    OUTDATED_ENTRY("affirmations and changes without a date are no longer taken, so upgrade the program that made it"),
+    OLD_AUCTION("a release before 4.0.0 listed this auction, so it closes with the entries that it has"),
+    KEY_REVOKED("the exchange has revoked this key, so none of its entries count in this auction"),
+    ACCOUNT_SUSPENDED("the exchange has suspended the account, so none of its entries count in this auction");
 
     private final String explanation;
 
@@ -38,7 +43,16 @@ public enum Reason {
      */
     public boolean isFinal() {
         return switch (this) {
-            case UNKNOWN_LOT, WRONG_SHARD, BAD_SIGNATURE, BAD_PROOF, CLOSED, CANCELLED -> true;
+            case UNKNOWN_LOT,
+                    WRONG_SHARD,
+                    BAD_SIGNATURE,
+                    BAD_PROOF,
+                    CLOSED,
+                    CANCELLED,
+                    OUTDATED_ENTRY,
+                    OLD_AUCTION,
+                    KEY_REVOKED,
+                    ACCOUNT_SUSPENDED -> true;
             case UNKNOWN_AUCTION,
                     UNKNOWN_ACCOUNT,
                     INSUFFICIENT_FUNDS,
