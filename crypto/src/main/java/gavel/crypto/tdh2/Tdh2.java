@@ -12,6 +12,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -53,7 +54,11 @@ public final class Tdh2 {
         return seal(key, messages, r, labeller, random);
     }
 
-    static List<Ciphertext> seal(
+    /**
+     * Seals each message with the r at its position. Whoever knows an r can read its message, and one r must never meet two
+     * messages. The proofs' nonces still come from {@code random}.
+     */
+    public static List<Ciphertext> seal(
             ThresholdKey key, List<byte[]> messages, List<Scalar> r, Labeller labeller, RandomGenerator random) {
         Group group = Group.standard();
         FixedBase second = group.fixedBase(SECOND_GENERATOR);
@@ -77,6 +82,22 @@ public final class Tdh2 {
             sealed.add(new Ciphertext(u.get(i), Proof.complete(proof, s.get(i).add(e.multiply(r.get(i)))), body));
         }
         return sealed;
+    }
+
+    /** The message that shares would open, of each ciphertext that was sealed with the r at its position. */
+    public static List<Optional<byte[]>> reopen(ThresholdKey key, List<Ciphertext> ciphertexts, List<Scalar> r) {
+        Group group = Group.standard();
+        Elements u = multiples(group.generator(), r);
+        Elements k = multiples(group.fixedBase(key.key()), r);
+        List<Optional<byte[]>> messages = new ArrayList<>(r.size());
+        for (int i = 0; i < r.size(); i++) {
+            Ciphertext ciphertext = ciphertexts.get(i);
+            messages.add(
+                    ciphertext.u().equals(u.get(i))
+                            ? Optional.of(unmask(u.get(i), k.get(i), ciphertext.body()))
+                            : Optional.empty());
+        }
+        return messages;
     }
 
     /**

@@ -46,6 +46,9 @@ public record Entries(byte[] bytes) {
     public static final int KEY_AT = LOT_AT + Integer.BYTES;
     public static final int DEPOSIT_AT = KEY_AT + VerifyingKey.SIZE;
     public static final int REPLACES_AT = DEPOSIT_AT + Long.BYTES;
+    public static final int LINE_AT = REPLACES_AT;
+    public static final int SALT_AT = LINE_AT + Line.SIZE;
+    public static final int MARK_AT = SALT_AT + Long.BYTES;
     public static final int U_AT = REPLACES_AT + Digest.SIZE;
     public static final int BODY_AT = U_AT + Element.SIZE;
     public static final int PROOF_AT = BODY_AT + Amounts.SIZE;
@@ -56,6 +59,9 @@ public record Entries(byte[] bytes) {
     private static final Domain SIGNED = new Domain("entry-signature");
     private static final Domain LEAF = new Domain("entry");
     private static final byte[] ZEROS = new byte[SIZE];
+
+    /** The mark of an entry with no reference. */
+    public static final long NO_MARK = 0;
 
     public static final Entries NONE = new Entries(new byte[0]);
 
@@ -101,6 +107,18 @@ public record Entries(byte[] bytes) {
                 .put(change.map(Change::original).orElse(Digest.ZERO).bytes());
     }
 
+    /** Writes an entry's bytes up to {@link #U_AT}, with a salt of 0. */
+    static void putHeader(ByteBuffer out, Sealer.Value value) {
+        long revision = value.revision().value();
+        out.putInt(DATED | (value.amount().isEmpty() ? DATED_UNSEALED : 0) | (int) (revision >>> LOW_BITS))
+                .putChar((char) value.lot())
+                .put(value.bidder().key().verifyingKey().bytes())
+                .putLong(revision << DEPOSIT_BITS | value.deposit().cents())
+                .put(value.line().bytes())
+                .putLong(0)
+                .putLong(value.mark());
+    }
+
     public int count() {
         return bytes.length / SIZE;
     }
@@ -142,6 +160,31 @@ public record Entries(byte[] bytes) {
     /** 0 for an original bid, and for a change of version 1. */
     public long revision(int index) {
         return revision(bytes, index * SIZE);
+    }
+
+    /** Whether it names no line, and so is alone on the line that its own slot starts with until another names that. */
+    public boolean isPlain(int index) {
+        return isZero(bytes, index * SIZE + LINE_AT, index * SIZE + U_AT);
+    }
+
+    /** Whether it is an affirmation, or a change with no date. Only auctions listed before 4.0.0 took those. */
+    public boolean isRetired(int index) {
+        return affirms(bytes, index * SIZE) || (!isDated(bytes, index * SIZE) && !isPlain(index));
+    }
+
+    /** @param slot this entry's */
+    public Line line(int index, Digest slot) {
+        return Line.startOf(isPlain(index) ? slot : Digest.read(bytes, index * SIZE + LINE_AT));
+    }
+
+    /** @param slot this entry's */
+    public Precedence precedence(int index, Digest slot) {
+        return new Precedence(revision(index), isWithdrawal(index), slot);
+    }
+
+    /** The {@link KeySecrets#mark mark} of its reference. In a change that names a whole slot, it means nothing. */
+    public long mark(int index) {
+        return ByteBuffer.wrap(bytes).getLong(index * SIZE + MARK_AT);
     }
 
     /** The key that names the account and signs the entry. */

@@ -1,18 +1,20 @@
 package gavel.protocol.bid;
 
+import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;
-import gavel.crypto.tdh2.Proof;
 import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Makes one auction's bids, withdrawals and sealed reserves. It does not look for mistakes in them. */
 public record Sealer(Cluster cluster, Digest auction) {
@@ -27,6 +29,111 @@ public record Sealer(Cluster cluster, Digest auction) {
         }
     }
 
+    /**
+     * A whole new value of a line, before it is sealed.
+     *
+     * @param mark of its reference, or {@link Entries#NO_MARK}
+     * @param amount empty in a withdrawal
+     */
+    public record Value(
+            Bidder bidder, int lot, Line line, Revision revision, long mark, Optional<Money> amount, Money deposit) {
+        public Value {
+            if (lot != (char) lot) {
+                throw new IllegalArgumentException("no listing has a lot at position " + lot);
+            }
+        }
+
+        public static Value bid(
+                Bidder bidder, int lot, Line line, Revision revision, long mark, Money amount, Money deposit) {
+            return new Value(bidder, lot, line, revision, mark, Optional.of(amount), deposit);
+        }
+
+        public static Value withdrawal(Bidder bidder, int lot, Line line, Revision revision, long mark) {
+            return new Value(bidder, lot, line, revision, mark, Optional.empty(), Money.ZERO);
+        }
+
+        @Override
+        public String toString() {
+            return "a value of line " + line + " on lot " + lot;
+        }
+    }
+
+    /**
+     * Seals and signs each value, so that whoever has its key can {@link #readBack read it back}. Many cost far less each.
+     * {@code random} must be secure.
+     */
+    public Entries seal(List<Value> values, RandomGenerator random) {
+        return seal(values, false, random);
+    }
+
+    /** The same, but not even the key can read the amounts before the close. */
+    public Entries sealWriteOnly(List<Value> values, RandomGenerator random) {
+        return seal(values, true, random);
+    }
+
+    /**
+     * Each entry's cents, exactly as validators will open them if its proof is valid. It is {@link Amounts#UNOPENABLE} for
+     * a withdrawal, a plain or write-only bid, and another key's or auction's entry. Signatures are not checked here.
+     */
+    public long[] readBack(SigningKey key, Entries entries) {
+        KeySecrets secrets = new KeySecrets(key, auction);
+        int[] bids =
+                IntStream.range(0, entries.count()).filter(entries::isSealed).toArray();
+        List<Optional<byte[]>> messages = Tdh2.reopen(
+                cluster.key(),
+                Arrays.stream(bids).mapToObj(entries::ciphertext).toList(),
+                Arrays.stream(bids)
+                        .mapToObj(i -> secrets.randomness(entries.bytes(), i * Entries.SIZE))
+                        .toList());
+        long[] cents = new long[entries.count()];
+        Arrays.fill(cents, Amounts.UNOPENABLE);
+        for (int i = 0; i < bids.length; i++) {
+            cents[bids[i]] = messages.get(i).map(Amounts::decode).orElse(Amounts.UNOPENABLE);
+        }
+        return cents;
+    }
+
+    private Entries seal(List<Value> values, boolean writeOnly, RandomGenerator random) {
+        ByteBuffer out = ByteBuffer.allocate(values.size() * Entries.SIZE);
+        List<Unsealed> bids = new ArrayList<>();
+        for (int i = 0; i < values.size(); i++) {
+            Value value = values.get(i);
+            int at = i * Entries.SIZE;
+            Entries.putHeader(out.position(at), value);
+            KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
+            byte[] fresh = new byte[Digest.SIZE];
+            random.nextBytes(fresh);
+            out.putLong(
+                    at + Entries.SALT_AT,
+                    secrets.salt(out.array(), at, value.amount().orElse(Money.ZERO), fresh));
+            if (value.amount().isPresent()) {
+                Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(out.array(), at);
+                bids.add(new Unsealed(at, value.bidder().shard(), value.amount().get(), r));
+            }
+        }
+        putCiphertexts(out, bids, random);
+        return sign(out.array(), values.stream().map(Value::bidder).toList());
+    }
+
+    /** A bid whose header has been written at this offset. */
+    private record Unsealed(int at, int shard, Money amount, Scalar r) {}
+
+    private void putCiphertexts(ByteBuffer out, List<Unsealed> bids, RandomGenerator random) {
+        List<Ciphertext> sealed = Tdh2.seal(
+                cluster.key(),
+                bids.stream().map(bid -> Amounts.encode(bid.amount())).toList(),
+                bids.stream().map(Unsealed::r).toList(),
+                (i, u, body) -> {
+                    Unsealed bid = bids.get(i);
+                    out.put(bid.at() + Entries.U_AT, u.bytes()).put(bid.at() + Entries.BODY_AT, body);
+                    return Labels.bid(Entries.slot(auction, bid.shard(), out.array(), bid.at()));
+                },
+                random);
+        for (int i = 0; i < sealed.size(); i++) {
+            out.put(bids.get(i).at() + Entries.PROOF_AT, sealed.get(i).proof().bytes());
+        }
+    }
+
     /** Seals and signs, which costs far less for each bid when there are many. {@code random} must be secure. */
     public Entries bids(List<Draft> drafts, RandomGenerator random) {
         ByteBuffer out = ByteBuffer.allocate(drafts.size() * Entries.SIZE);
@@ -36,20 +143,12 @@ public record Sealer(Cluster cluster, Digest auction) {
             Entries.putHeader(
                     out, false, draft.lot(), draft.bidder().key().verifyingKey(), draft.deposit(), draft.change());
         }
-        List<Ciphertext> sealed = Tdh2.seal(
-                cluster.key(),
-                drafts.stream().map(draft -> Amounts.encode(draft.amount())).toList(),
-                (i, u, body) -> {
-                    int at = i * Entries.SIZE;
-                    out.put(at + Entries.U_AT, u.bytes()).put(at + Entries.BODY_AT, body);
-                    return Labels.bid(
-                            Entries.slot(auction, drafts.get(i).bidder().shard(), out.array(), at));
-                },
-                random);
-        for (int i = 0; i < sealed.size(); i++) {
-            Proof proof = sealed.get(i).proof();
-            out.put(i * Entries.SIZE + Entries.PROOF_AT, proof.bytes());
+        List<Unsealed> bids = new ArrayList<>();
+        for (Draft draft : drafts) {
+            bids.add(new Unsealed(
+                    bids.size() * Entries.SIZE, draft.bidder().shard(), draft.amount(), Scalar.random(random)));
         }
+        putCiphertexts(out, bids, random);
         return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
     }
 

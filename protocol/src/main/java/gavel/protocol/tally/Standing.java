@@ -13,5 +13,9 @@ public enum Standing {
     /** A withdrawal that took its bid out, or an affirmation that let it stand. */
     APPLIED,
     /** A change that came second with its revision, or a withdrawal or affirmation that was overridden or had no bid to act on. */
-    VOID
+    VOID,
+    /** An entry under a key that was revoked while the auction was open. */
+    REVOKED,
+    /** An entry of an account that was suspended while the auction was open. */
+    SUSPENDED
 }

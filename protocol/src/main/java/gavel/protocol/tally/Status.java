@@ -13,7 +13,9 @@ public enum Status {
     UNOPENABLE,
     OVER_DEPOSIT,
     WON,
-    LOST;
+    LOST,
+    REVOKED,
+    SUSPENDED;
 
     /** The status of a slot that is not its lot's winner. Only one that would be {@link #LOST} can win. */
     static Status unlessWon(Standing standing, long depositCents, long amountCents) {
@@ -23,6 +25,8 @@ public enum Status {
             case WITHDRAWN -> WITHDRAWN;
             case APPLIED -> APPLIED;
             case VOID -> VOID;
+            case REVOKED -> REVOKED;
+            case SUSPENDED -> SUSPENDED;
             case FUNDED -> {
                 if (amountCents == Amounts.UNOPENABLE) {
                     yield UNOPENABLE;

@@ -1,0 +1,69 @@
+package gavel.protocol.bid;
+
+import gavel.crypto.group.Scalar;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.security.MessageDigest;
+
+/**
+ * What only the holder of an account's key can work out for one auction. Each is a hash of the key's seed and the
+ * auction's id, so that a price opened in one auction tells nothing about the headers of another.
+ */
+public final class KeySecrets {
+    private static final Domain MARK = new Domain("reference-mark");
+    private static final Domain LINE = new Domain("further-line");
+    private static final Domain SALT = new Domain("entry-salt");
+    private static final Domain RANDOMNESS = new Domain("entry-randomness");
+
+    private final Digest seed;
+    private final Digest auction;
+
+    public KeySecrets(SigningKey key, Digest auction) {
+        this.seed = Digest.fromBytes(key.seed());
+        this.auction = auction;
+    }
+
+    /** Stands for a trader's own reference in the headers of a lot. The empty reference has {@link Entries#NO_MARK}. */
+    public long mark(int lot, String reference) {
+        return reference.isEmpty()
+                ? Entries.NO_MARK
+                : MARK.hash(seed, auction, lot, reference).w0();
+    }
+
+    /**
+     * The line of a further bid, on which two machines that are given the same words agree. Whoever has the key can test
+     * guesses of the amount against it, so a write-only bid takes a numbered line.
+     *
+     * @param reference empty if there is none
+     * @param twin how many bids with this lot, amount and reference come before it in the same instruction
+     */
+    public Line furtherLine(int lot, Money amount, String reference, int twin) {
+        return Line.startOf(LINE.hash(seed, auction, lot, amount.cents(), reference, twin));
+    }
+
+    /**
+     * The 8 bytes that give a header an r of its own. One r with two amounts would show their difference, so the amount
+     * goes into these too, in case a restored machine draws the same {@code fresh} bytes again.
+     */
+    long salt(byte[] bytes, int at, Money amount, byte[] fresh) {
+        MessageDigest sha = withHeader(SALT, bytes, at);
+        sha.update(fresh);
+        sha.update(Amounts.encode(amount));
+        return Digest.read(sha.digest(), 0).w0();
+    }
+
+    /** The r of the entry whose header starts here. */
+    Scalar randomness(byte[] bytes, int at) {
+        return Scalar.reduce(withHeader(RANDOMNESS, bytes, at).digest());
+    }
+
+    private MessageDigest withHeader(Domain domain, byte[] bytes, int at) {
+        MessageDigest sha = domain.start();
+        sha.update(seed.bytes());
+        sha.update(auction.bytes());
+        sha.update(bytes, at, Entries.U_AT);
+        return sha;
+    }
+}

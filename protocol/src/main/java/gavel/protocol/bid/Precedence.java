@@ -1,0 +1,23 @@
+package gavel.protocol.bid;
+
+import gavel.wire.Digest;
+
+/**
+ * An entry's place on its line, where the greatest stands. That is the highest revision, then a withdrawal, and then the
+ * lowest slot. It depends on the entry's own bytes alone, so delaying an entry cannot change what stands.
+ */
+public record Precedence(long revision, boolean withdrawal, Digest slot) implements Comparable<Precedence> {
+    public boolean overrides(Precedence other) {
+        return compareTo(other) > 0;
+    }
+
+    @Override
+    public int compareTo(Precedence other) {
+        if (revision != other.revision) {
+            return Long.compare(revision, other.revision);
+        }
+        return withdrawal != other.withdrawal
+                ? Boolean.compare(withdrawal, other.withdrawal)
+                : other.slot.compareTo(slot);
+    }
+}
