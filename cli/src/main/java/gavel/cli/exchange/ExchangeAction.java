@@ -68,6 +68,6 @@ abstract class ExchangeAction extends ClusterAction {
         if (outcome instanceof Outcome.Refused refused) {
             throw new Failure(Exit.FAILED, "refused, and nothing changed: " + refused.explanation());
         }
-        return !(outcome instanceof Outcome.Repeated);
+        return !outcome.isRepeat();
     }
 }

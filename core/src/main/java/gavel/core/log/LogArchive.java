@@ -171,9 +171,7 @@ public final class LogArchive {
 
     /** Returns the size of its body. */
     int put(Block block) {
-        if (block.body().order().map(Order::instruction).orElse(null) instanceof Instruction.ListAuction terms) {
-            listedBy(block).ifPresent(auction -> put(auction, terms.listing()));
-        }
+        listedBy(block).ifPresent(auction -> put(auction, listingIn(block)));
         byte[] body = Wire.encode(block.body());
         store.put(BODIES.key(block.height()), body);
         COMMITS.put(store, block.commit(), block.height());
@@ -194,6 +192,14 @@ public final class LogArchive {
 
     void put(long height, Certificate checkpoint) {
         CERTIFICATES.put(store, checkpoint, height);
+    }
+
+    private static Listing listingIn(Block block) {
+        Instruction instruction = block.body().order().map(Order::instruction).orElseThrow();
+        return (instruction instanceof Instruction.ListAuctionV1 old
+                        ? old.current()
+                        : (Instruction.ListAuction) instruction)
+                .listing();
     }
 
     private static Optional<Digest> listedBy(Block block) {

@@ -66,7 +66,8 @@ class FullLedgerTest {
                 Optional.empty(),
                 List.of(),
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 
     private static Outcome give(Market exchange, Ledger ledger, Instruction instruction) {

@@ -345,7 +345,8 @@ class LedgerTest {
                 real.successor(),
                 real.payouts(),
                 real.upgrade(),
-                real.inheritedNames());
+                real.inheritedNames(),
+                real.lines());
 
         Ledger empty = new Ledger(KEYS.cluster());
         assertThatIllegalArgumentException().isThrownBy(() -> empty.restore(forged));

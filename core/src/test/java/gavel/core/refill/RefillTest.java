@@ -51,7 +51,8 @@ class RefillTest {
                         Optional.empty(),
                         List.of(),
                         Optional.empty(),
-                        List.of()));
+                        List.of(),
+                        Optional.empty()));
         self.activate();
         refill = new Refill(
                 self,

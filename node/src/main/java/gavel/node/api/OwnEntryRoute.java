@@ -11,7 +11,6 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -135,7 +134,7 @@ final class OwnEntryRoute {
             return Optional.of(new Problem(Problem.Kind.NOT_FOUND, "there is no auction " + auction));
         }
         // Another key has no entries there, which would read as if the account had none.
-        return AuctionKeys.of(ledger, ledger.account(key).get(), auction).equals(key)
+        return ledger.keys(ledger.account(key).get(), auction).key().equals(key)
                 ? Optional.empty()
                 : Optional.of(new Problem(Problem.Kind.FORBIDDEN, "this auction takes another key of the account"));
     }

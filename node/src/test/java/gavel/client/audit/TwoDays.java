@@ -152,7 +152,8 @@ final class TwoDays {
                 real.successor(),
                 real.payouts(),
                 real.upgrade(),
-                real.inheritedNames());
+                real.inheritedNames(),
+                real.lines());
         Checkpoint checkpoint = Checkpoint.of(
                 snapshot, quiet.read(Export.BALANCES).getFirst().checkpoint().block(), snapshot.pages());
         List<Block> blocks = export.read(Export.LOG).getFirst().blocks().stream()

@@ -48,6 +48,11 @@ public record Account(
         return terms.getLast().key();
     }
 
+    /** Every key that it has had, oldest first. */
+    public List<VerifyingKey> keys() {
+        return terms.stream().map(Terms::key).distinct().toList();
+    }
+
     public boolean suspended() {
         return terms.getLast().suspended();
     }
@@ -64,11 +69,6 @@ public record Account(
 
     public Money credited() {
         return balance.plus(charged).plus(paidOut);
-    }
-
-    boolean admits(VerifyingKey key, int auction) {
-        Terms then = termsIn(auction);
-        return !then.suspended() && then.key().equals(key);
     }
 
     Terms termsIn(int auction) {

@@ -2,6 +2,7 @@ package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Accounts {
     /** Only grows, so frozen {@link Bidders} can share it from other threads. */
     private final Map<VerifyingKey, Integer> byKey = new ConcurrentHashMap<>();
 
+    private final Bars bars = new Bars();
     private long records;
 
     Accounts(Cluster cluster) {
@@ -56,6 +58,21 @@ final class Accounts {
         return Optional.ofNullable(byKey.get(key)).map(this::get);
     }
 
+    Bars bars() {
+        return bars;
+    }
+
+    boolean isRevoked(VerifyingKey key) {
+        Integer number = byKey.get(key);
+        if (number == null) {
+            return false;
+        }
+        List<VerifyingKey> keys = get(number).keys();
+        return bars.of(number).stream()
+                .flatMap(bar -> bar.replacement().stream())
+                .anyMatch(replacement -> keys.indexOf(key) < keys.indexOf(replacement));
+    }
+
     List<Account> all() {
         return rows.stream().map(Row::account).toList();
     }
@@ -80,11 +97,11 @@ final class Accounts {
         }
     }
 
-    Bidders live(int auction) {
-        return new Bidders(rows, byKey, auction);
+    Bidders live(int auction, Digest id) {
+        return new Bidders(rows, byKey, bars, auction, id);
     }
 
-    Bidders frozen(int auction) {
-        return new Bidders(new ArrayList<>(rows), byKey, auction);
+    Bidders frozen(int auction, Digest id) {
+        return new Bidders(new ArrayList<>(rows), byKey, bars, auction, id);
     }
 }

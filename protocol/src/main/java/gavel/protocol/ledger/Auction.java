@@ -21,6 +21,7 @@ public final class Auction {
     private final int number;
     private final long listedAt;
     private final boolean listedSinceUpgrade;
+    private final boolean hasLines;
     private final Instruction.ListAuction terms;
     private final NavigableMap<Integer, Cut> cuts = new TreeMap<>();
     private final NavigableMap<Integer, List<Blind>> blinds = new TreeMap<>();
@@ -36,14 +37,16 @@ public final class Auction {
             int number,
             long listedAt,
             boolean listedSinceUpgrade,
+            boolean hasLines,
             Instruction.ListAuction terms,
             Accounts accounts) {
         this.id = id;
         this.number = number;
         this.listedAt = listedAt;
         this.listedSinceUpgrade = listedSinceUpgrade;
+        this.hasLines = hasLines;
         this.terms = terms;
-        this.bidders = accounts.live(number);
+        this.bidders = accounts.live(number, id);
     }
 
     public Digest id() {
@@ -58,6 +61,11 @@ public final class Auction {
     /** False if a release up to 2.0.0 listed it. See {@link Ledger#upgradedAt}. */
     public boolean listedSinceUpgrade() {
         return listedSinceUpgrade;
+    }
+
+    /** Whether its bids are lines. If not, a release up to 3.0.0 listed it, and it closes under that release's rules. */
+    public boolean hasLines() {
+        return hasLines;
     }
 
     public Instruction.ListAuction terms() {
@@ -116,6 +124,10 @@ public final class Auction {
         return number;
     }
 
+    boolean hasCuts() {
+        return !cuts.isEmpty();
+    }
+
     void setCut(int shard, Cut cut) {
         cuts.put(shard, cut);
     }
@@ -132,7 +144,7 @@ public final class Auction {
         if (stage == Stage.OPEN && cuts.size() == shards) {
             stage = Stage.CLOSED;
             closeEntry = new CloseEntry(id, height, List.copyOf(cuts.values()));
-            bidders = accounts.frozen(number);
+            bidders = accounts.frozen(number, id);
         }
     }
 

@@ -2,29 +2,38 @@ package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
-import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Says which of an account's keys an auction takes, also once it has ended. */
-public final class AuctionKeys {
-    private AuctionKeys() {}
-
-    /** The auction must be listed. */
-    public static VerifyingKey of(Ledger ledger, Account account, Digest auction) {
-        if (account.terms().size() == 1) {
-            return account.key();
-        }
-        int number = ledger.auction(auction)
-                .map(Auction::number)
-                .orElseGet(() -> number(ledger, ledger.ended(auction).orElseThrow()));
-        return account.termsIn(number).key();
+/**
+ * One account's keys in one auction.
+ *
+ * @param key the only one whose entries can count
+ * @param revoked those that the auction took before, oldest first
+ * @param suspended whether the account was suspended when the auction was listed, or a suspension reached it since
+ */
+public record AuctionKeys(VerifyingKey key, List<VerifyingKey> revoked, boolean suspended) {
+    public AuctionKeys {
+        revoked = List.copyOf(revoked);
     }
 
-    /** A listing has a block to itself, so heights give the order listed. */
-    private static int number(Ledger ledger, Ended auction) {
-        return (int) LongStream.concat(
-                        ledger.ended().stream().mapToLong(Ended::listedAt),
-                        ledger.unsettled().stream().mapToLong(Auction::listedAt))
-                .filter(height -> height < auction.listedAt())
-                .count();
+    /** The terms under which the auction was listed, as the account's bars have changed them. */
+    static AuctionKeys of(Account.Terms listed, List<Bar> bars, Digest auction) {
+        List<VerifyingKey> keys = new ArrayList<>(List.of(listed.key()));
+        boolean suspended = listed.suspended();
+        for (Bar bar : bars) {
+            if (bar.auctions().contains(auction)) {
+                bar.replacement().ifPresent(keys::add);
+                suspended |= bar.replacement().isEmpty();
+            }
+        }
+        return new AuctionKeys(keys.removeLast(), keys, suspended);
+    }
+
+    public KeyStatus status(VerifyingKey candidate) {
+        if (key.equals(candidate)) {
+            return suspended ? KeyStatus.SUSPENDED : KeyStatus.ADMITTED;
+        }
+        return revoked.contains(candidate) ? KeyStatus.REVOKED : KeyStatus.UNKNOWN;
     }
 }

@@ -1,6 +1,7 @@
 package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
 
@@ -11,18 +12,50 @@ import java.util.Map;
 public final class Bidders {
     private final List<Accounts.Row> rows;
     private final Map<VerifyingKey, Integer> byKey;
+    private final Bars bars;
     private final int auction;
+    private final Digest id;
 
-    Bidders(List<Accounts.Row> rows, Map<VerifyingKey, Integer> byKey, int auction) {
+    Bidders(List<Accounts.Row> rows, Map<VerifyingKey, Integer> byKey, Bars bars, int auction, Digest id) {
         this.rows = rows;
         this.byKey = byKey;
+        this.bars = bars;
         this.auction = auction;
+        this.id = id;
     }
 
-    /** The account's number, or -1 if this key may not bid in this auction. */
+    /**
+     * The account's number, or -1 if this key could never bid in this auction. A key keeps its number when it is revoked or
+     * its account is suspended during the auction, since its entries still have rows. So ask {@link #status} as well.
+     */
     public int number(VerifyingKey key) {
         Integer number = byKey.get(key);
-        return number != null && number < rows.size() && account(number).admits(key, auction) ? number : -1;
+        if (number == null || number >= rows.size()) {
+            return -1;
+        }
+        Account.Terms listed = account(number).termsIn(auction);
+        boolean known = listed.key().equals(key) || keys(number).status(key) != KeyStatus.UNKNOWN;
+        return known && !listed.suspended() ? number : -1;
+    }
+
+    /** It can change until the auction's first cut. A revoked key stays so, and a suspended account too. */
+    public KeyStatus status(VerifyingKey key) {
+        Integer number = byKey.get(key);
+        return number == null || number >= rows.size()
+                ? KeyStatus.UNKNOWN
+                : keys(number).status(key);
+    }
+
+    public AuctionKeys keys(int number) {
+        return AuctionKeys.of(account(number).termsIn(auction), bars.of(number), id);
+    }
+
+    /**
+     * One account number for each suspension or revocation that reached this auction, oldest first. A later call gives the
+     * same or more, and every entry that a listed account had at its turn is void.
+     */
+    public List<Integer> barred() {
+        return bars.accountsIn(id);
     }
 
     public int count() {

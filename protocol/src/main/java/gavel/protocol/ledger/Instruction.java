@@ -38,8 +38,11 @@ public sealed interface Instruction extends Order.Content {
             case PayOut payOut -> TOPIC.hash("reference", payOut.reference());
             case PayOutV1 payOut -> TOPIC.hash("reference", payOut.reference());
             case ListAuction terms -> Drop.listings(terms.listing().name()).topic();
+            case ListAuctionV1 terms -> terms.current().topic();
+            case SuspendV1 suspend -> TOPIC.hash("suspension", suspend.account());
             case Suspend suspend -> TOPIC.hash("suspension", suspend.account());
             case ChangeKey change -> TOPIC.hash("key", change.account());
+            case Revoke revoke -> TOPIC.hash("key", revoke.account());
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
@@ -47,6 +50,15 @@ public sealed interface Instruction extends Order.Content {
             case Inherit inherit -> TOPIC.hash("inheritance", inherit.page());
             case InheritV1 inherit -> inherit.current().topic();
         };
+    }
+
+    /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
+    default boolean isRetired() {
+        return this instanceof ListAuctionV1
+                || this instanceof SuspendV1
+                || this instanceof PayOutV1
+                || this instanceof HandOverV1
+                || this instanceof InheritV1;
     }
 
     /**
@@ -92,7 +104,7 @@ public sealed interface Instruction extends Order.Content {
      *
      * @param reserves one for each lot, in the listing's order
      */
-    @Tag(3)
+    @Tag(16)
     record ListAuction(Listing listing, List<Ciphertext> reserves) implements Instruction {
         private static final Domain DIGEST = new Domain("terms");
 
@@ -118,15 +130,43 @@ public sealed interface Instruction extends Order.Content {
         }
     }
 
-    /** Bars an account from the auctions listed after this, or with {@code false} admits it to them again. */
+    /** A {@link ListAuction} as logs up to 3.0.0 have it. The auction's bids are chains of changes, and not lines. */
+    @Tag(3)
+    record ListAuctionV1(ListAuction current) implements Instruction {}
+
+    /** A {@link Suspend} as logs up to 3.0.0 have it. It reaches no auction that is listed already. */
     @Tag(4)
+    record SuspendV1(String account, boolean suspended) implements Instruction {
+        public SuspendV1 {
+            Names.check("account", account);
+        }
+    }
+
+    /**
+     * Bars an account from later auctions, and for good voids its entries in the open ones that it is in time for. With
+     * {@code false} it admits the account again, to later auctions only.
+     */
+    @Tag(17)
     record Suspend(String account, boolean suspended) implements Instruction {
         public Suspend {
             Names.check("account", account);
         }
     }
 
-    /** Auctions listed after this take the new key, and those listed before it still take the old one. */
+    /**
+     * Revokes every other key that the account has had. In the open auctions that it is in time for, their entries are void
+     * and this key takes their place at once.
+     *
+     * @param replacement a new key, or the present one after a planned change
+     */
+    @Tag(18)
+    record Revoke(String account, VerifyingKey replacement) implements Instruction {
+        public Revoke {
+            Names.check("account", account);
+        }
+    }
+
+    /** A planned change. Auctions listed after this take the new key, and those listed before it still take the old one. */
     @Tag(5)
     record ChangeKey(String account, VerifyingKey key) implements Instruction {
         public ChangeKey {

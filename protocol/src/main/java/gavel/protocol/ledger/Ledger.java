@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class Ledger {
     private long height;
     private long checkpointHeight;
     private long upgradedAt;
+    private long linesAt;
     private @Nullable Auction lastSettled;
     private @Nullable Judged judged;
 
@@ -100,6 +102,24 @@ public final class Ledger {
 
     public int endedCount() {
         return endedInOrder.size();
+    }
+
+    /** {@link Auction#hasLines} for one that has ended. */
+    public boolean hadLines(Ended auction) {
+        return isSince(linesAt, auction.listedAt());
+    }
+
+    /** An account's keys in an auction that is unsettled or has ended. */
+    public AuctionKeys keys(Account account, Digest auction) {
+        Account.Terms listed =
+                account.terms().size() == 1 ? account.terms().getFirst() : account.termsIn(number(auction));
+        return AuctionKeys.of(
+                listed, accounts.bars().of(accounts.number(account.name()).orElseThrow()), auction);
+    }
+
+    /** Whether the exchange has revoked this key. Its entries still count in an auction that the revocation missed. */
+    public boolean isRevoked(VerifyingKey key) {
+        return accounts.isRevoked(key);
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */
@@ -243,8 +263,11 @@ public final class Ledger {
         Optional<Snapshot.Upgrade> upgrade = upgradedAt == 0
                 ? Optional.empty()
                 : Optional.of(new Snapshot.Upgrade(upgradedAt, orders.topics(), payouts.keeping()));
+        Optional<Snapshot.Lines> lines = Optional.of(
+                        new Snapshot.Lines(linesAt, accounts.bars().all()))
+                .filter(kept -> kept.height() > 0 || !kept.bars().isEmpty());
         return new Snapshot(
-                Snapshot.version(payouts(), upgrade, succession.names()),
+                Snapshot.version(payouts(), upgrade, succession.names(), lines),
                 height,
                 accounts.all(),
                 unsettled.values().stream().map(Auction::image).toList(),
@@ -254,7 +277,8 @@ public final class Ledger {
                 successor(),
                 payouts(),
                 upgrade,
-                succession.names());
+                succession.names(),
+                lines);
     }
 
     /**
@@ -274,6 +298,8 @@ public final class Ledger {
         lastSettled = null;
         snapshot.accounts().forEach(accounts::put);
         upgradedAt = snapshot.upgrade().map(Snapshot.Upgrade::height).orElse(0L);
+        linesAt = snapshot.lines().map(Snapshot.Lines::height).orElse(0L);
+        snapshot.lines().ifPresent(lines -> accounts.bars().restore(lines.bars()));
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
         succession.restore(snapshot.predecessor(), snapshot.successor());
@@ -312,12 +338,9 @@ public final class Ledger {
     private Ruling ruling(Order order) {
         if (judged == null || !judged.order().equals(order)) {
             try {
-                Ruling ruling = rule(order.instruction());
+                Ruling ruling = rule(order);
                 // Of two attempts that cross, the second is told that the thing is done.
-                RefusedException.unless(
-                        ruling.outcome() instanceof Outcome.Repeated || !orders.isOvertaken(order),
-                        Refusal.TOO_OLD,
-                        "");
+                RefusedException.unless(ruling.outcome().isRepeat() || !orders.isOvertaken(order), Refusal.TOO_OLD, "");
                 judged = new Judged(order, ruling);
             } catch (RefusedException refused) {
                 judged = new Judged(order, Ruling.unchanged(refused.outcome()));
@@ -326,7 +349,8 @@ public final class Ledger {
         return judged.ruling();
     }
 
-    private Ruling rule(Instruction instruction) {
+    private Ruling rule(Order order) {
+        Instruction instruction = order.instruction();
         RefusedException.unless(
                 !succession.awaitsInheritance()
                         || instruction instanceof Instruction.Inherit
@@ -334,6 +358,7 @@ public final class Ledger {
                 Refusal.NOT_INHERITED,
                 "");
         AccountOrders draft = new AccountOrders(accounts, listings());
+        Barring barring = new Barring(this, accounts, order.issuedNs());
         return switch (instruction) {
             case Instruction.Enrol(var rows) -> draft.enrol(rows);
             case Instruction.Credit(String reference, var rows) ->
@@ -347,9 +372,14 @@ public final class Ledger {
                                 .and(draft.payOut(rows, firstUnsettled()).effect()));
             case Instruction.PayOutV1(String reference, var rows) ->
                 orders.once(reference, instruction, () -> draft.payOut(rows, firstUnsettled()));
-            case Instruction.Suspend(String account, boolean suspended) -> draft.suspend(account, suspended);
+            case Instruction.Suspend(String account, boolean suspended) ->
+                suspended ? barring.suspend(account, draft.suspend(account, true)) : draft.suspend(account, false);
+            case Instruction.SuspendV1(String account, boolean suspended) -> draft.suspend(account, suspended);
+            case Instruction.Revoke(String account, VerifyingKey key) ->
+                barring.revoke(account, key, draft.changeKey(account, key));
             case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
-            case Instruction.ListAuction terms -> list(terms);
+            case Instruction.ListAuction terms -> list(terms, true);
+            case Instruction.ListAuctionV1(var terms) -> list(terms, false);
             case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
             case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
@@ -358,8 +388,8 @@ public final class Ledger {
             }
             case Instruction.HandOverV1(var next, ThresholdKey key) -> handOver(next.roster(), key);
             case Instruction.Recall(var auctions) -> succession.recall(auctions);
-            case Instruction.Inherit order -> inherit(order, draft);
-            case Instruction.InheritV1 order -> inherit(order.current(), draft);
+            case Instruction.Inherit page -> inherit(page, draft);
+            case Instruction.InheritV1 page -> inherit(page.current(), draft);
         };
     }
 
@@ -376,6 +406,7 @@ public final class Ledger {
                 order,
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.orders().references().forEach(orders::use);
+                    last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
                     if (upgradedAt > 0) {
                         succession.restoreNames(Stream.concat(
                                 last.inheritedNames().stream(),
@@ -389,22 +420,46 @@ public final class Ledger {
                 }));
     }
 
-    private Ruling list(Instruction.ListAuction terms) {
+    private Ruling list(Instruction.ListAuction terms, boolean hasLines) {
         Digest id = terms.listing().id(cluster);
         String name = terms.listing().name();
         if (unsettled.containsKey(id)) {
             return Ruling.REPEATED;
         }
+        RefusedException.unless(hasLines || linesAt == 0, Refusal.RETIRED, name);
+        // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
+        RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);
         RefusedException.unless(!ended.containsKey(id), Refusal.AUCTION_ENDED, name);
         RefusedException.unless(
                 unsettled.values().stream().noneMatch(other -> name(other).equals(name)), Refusal.NAME_TAKEN, name);
         RefusedException.unless(unsettled.size() < MAX_UNSETTLED, Refusal.TOO_MANY_AUCTIONS, name);
         RefusedException.unless(listings() < MAX_AUCTIONS, Refusal.LEDGER_FULL, name);
-        return new Ruling(new Outcome.Listed(id), () -> unsettled.put(id, newAuction(id, listings(), height, terms)));
+        return new Ruling(new Outcome.Listed(id), () -> {
+            linesAt = hasLines && linesAt == 0 ? height : linesAt;
+            unsettled.put(id, newAuction(id, listings(), height, terms));
+        });
     }
 
     private Auction newAuction(Digest id, int number, long listedAt, Instruction.ListAuction terms) {
-        return new Auction(id, number, listedAt, upgradedAt > 0 && listedAt >= upgradedAt, terms, accounts);
+        return new Auction(
+                id, number, listedAt, isSince(upgradedAt, listedAt), isSince(linesAt, listedAt), terms, accounts);
+    }
+
+    /** @param start the height at which a release's rules started, or 0 if they have not */
+    private static boolean isSince(long start, long listedAt) {
+        return start > 0 && listedAt >= start;
+    }
+
+    /** A listing has a block to itself, so heights give the order listed. */
+    private int number(Digest id) {
+        return auction(id).map(Auction::number).orElseGet(() -> {
+            long listedAt = ended(id).orElseThrow().listedAt();
+            return (int) LongStream.concat(
+                            endedInOrder.stream().mapToLong(Ended::listedAt),
+                            unsettled.values().stream().mapToLong(Auction::listedAt))
+                    .filter(other -> other < listedAt)
+                    .count();
+        });
     }
 
     private Ruling cancel(Digest id, String reason) {

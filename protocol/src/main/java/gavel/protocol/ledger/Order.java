@@ -69,6 +69,11 @@ public record Order(long issuedNs, Content content, Signature signature) impleme
     }
 
     @Override
+    public boolean isRetired() {
+        return instruction().isRetired();
+    }
+
+    @Override
     public boolean verify(Cluster cluster) {
         return cluster.roster().exchange().verify(signed(cluster, issuedNs, content), signature);
     }

@@ -2,9 +2,15 @@ package gavel.protocol.ledger;
 
 import gavel.wire.Digest;
 import gavel.wire.Tag;
+import java.util.List;
 
 /** What became of an order. */
 public sealed interface Outcome {
+    /** Whether an earlier order had already done all that this one asks. */
+    default boolean isRepeat() {
+        return this instanceof Repeated || (this instanceof Barred barred && barred.repeated());
+    }
+
     @Tag(1)
     record Applied() implements Outcome {}
 
@@ -35,6 +41,24 @@ public sealed interface Outcome {
 
         public String explanation() {
             return culprit.isEmpty() ? refusal.explanation() : culprit + ": " + refusal.explanation();
+        }
+    }
+
+    /**
+     * An account is suspended, or its keys are revoked. Each auction that was unsettled is in one of the lists.
+     *
+     * @param repeated whether an earlier order had already done it all
+     * @param reached those in which none of their entries counts
+     * @param missed those that it came too late for, or that a release up to 3.0.0 listed. Their entries count there
+     */
+    @Tag(6)
+    record Barred(boolean repeated, List<Digest> reached, List<Digest> missed) implements Outcome {
+        public Barred {
+            if (reached.size() + missed.size() > Ledger.MAX_UNSETTLED) {
+                throw new IllegalArgumentException("an outcome with more auctions than can be unsettled");
+            }
+            reached = List.copyOf(reached);
+            missed = List.copyOf(missed);
         }
     }
 

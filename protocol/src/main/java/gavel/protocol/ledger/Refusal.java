@@ -29,7 +29,10 @@ public enum Refusal {
     OTHER_RESERVES(
             "the auction is listed already, with other reserves or from another folder. Those reserves stand; to change them, postpone it to another close"),
     NO_ROOM(
-            "the validators have no memory for so many more lots beside the bids that they hold; list it again once an auction has ended");
+            "the validators have no memory for so many more lots beside the bids that they hold; list it again once an auction has ended"),
+    RETIRED("this form of the order is from a release before 4.0.0; give it again with the present release"),
+    INHERITED_NAME("an earlier cluster had an auction of this name; list it under another"),
+    NOTHING_TO_REVOKE("this is the only key that the account has had; give the new key that replaces it");
 
     private final String explanation;
 

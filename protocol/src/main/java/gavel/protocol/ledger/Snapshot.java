@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * A whole ledger at a checkpoint, where no auction is between its close entry and its settlement. It is immutable.
  *
- * @param version says which is the last part that is not empty, after which its pages end: 4 for {@code inheritedNames},
+ * @param version says which is the last part that is not empty, after which its pages end: 5 for {@code lines}, 4 for {@code inheritedNames},
  *     3 for {@code upgrade}, 2 for {@code payouts}, or else 1
  * @param inheritedNames those of the auctions of earlier clusters
  */
@@ -28,13 +28,17 @@ public record Snapshot(
         Optional<Digest> successor,
         List<Payout> payouts,
         Optional<Upgrade> upgrade,
-        List<String> inheritedNames) {
+        List<String> inheritedNames,
+        Optional<Lines> lines) {
     public static final int PAGE_BYTES = 4 << 20;
     private static final int EMPTY_LIST_BYTES = Integer.BYTES;
     private static final int EMPTY_OPTIONAL_BYTES = 1;
 
     /** What the ledger keeps from {@link Ledger#upgradedAt} on, which is {@code height}. */
     public record Upgrade(long height, OrderMemory.Topics topics, Payout.Keeping payouts) {}
+
+    /** What the ledger keeps since 4.0.0. {@code height} is that of the first listing whose bids are lines, or 0. */
+    public record Lines(long height, List<Bar> bars) {}
 
     public record ShardCut(int shard, Cut cut, boolean held) {}
 
@@ -47,13 +51,17 @@ public record Snapshot(
             List<Blind> blinds) {}
 
     public Snapshot {
-        if (version != version(payouts, upgrade, inheritedNames)) {
+        if (version != version(payouts, upgrade, inheritedNames, lines)) {
             throw new IllegalArgumentException(
-                    "a snapshot of version " + version + ", not " + version(payouts, upgrade, inheritedNames));
+                    "a snapshot of version " + version + ", not " + version(payouts, upgrade, inheritedNames, lines));
         }
     }
 
-    static int version(List<Payout> payouts, Optional<Upgrade> upgrade, List<String> inheritedNames) {
+    static int version(
+            List<Payout> payouts, Optional<Upgrade> upgrade, List<String> inheritedNames, Optional<Lines> lines) {
+        if (lines.isPresent()) {
+            return 5;
+        }
         if (!inheritedNames.isEmpty()) {
             return 4;
         }
@@ -83,6 +91,7 @@ public record Snapshot(
     private static int omittedBytes(int version) {
         return (version < 2 ? EMPTY_LIST_BYTES : 0)
                 + (version < 3 ? EMPTY_OPTIONAL_BYTES : 0)
-                + (version < 4 ? EMPTY_LIST_BYTES : 0);
+                + (version < 4 ? EMPTY_LIST_BYTES : 0)
+                + (version < 5 ? EMPTY_OPTIONAL_BYTES : 0);
     }
 }

@@ -162,7 +162,7 @@ final class LogWatch {
                 auctions.apply(auction).cancel();
                 books.end(auction);
             }
-            case Outcome.Repeated _, Outcome.Refused _ -> {}
+            case Outcome.Repeated _, Outcome.Refused _, Outcome.Barred _ -> {}
         }
     }
 
