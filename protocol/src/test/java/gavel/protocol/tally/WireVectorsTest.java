@@ -327,7 +327,7 @@ class WireVectorsTest {
                 cluster.key());
     }
 
-    private static Cluster cluster() {
+    static Cluster cluster() {
         List<Roster.Member> members = IntStream.rangeClosed(1, 4)
                 .mapToObj(i -> new Roster.Member(
                         "validator-" + i,

@@ -1,0 +1,187 @@
+package gavel.protocol.tally;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Money;
+import gavel.protocol.bid.AccountLines;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.FileFormat;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.Wire;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * As {@link WireVectorsTest}, for sealing on lines, reading back and the rules. To add vectors, copy
+ * target/line-vectors.json over the committed file.
+ */
+class LineVectorsTest {
+    record Vectors(
+            ClusterFile cluster,
+            Digest auction,
+            int shard,
+            byte[] seed,
+            List<Dated> revisions,
+            List<Further> furtherLines,
+            List<Sealed> entries,
+            List<Book> books) {}
+
+    /** The time is text, since it is beyond a JavaScript number. */
+    record Dated(String timeNs, long revision) {}
+
+    record Further(int lot, Money amount, String reference, int twin, Line line) {}
+
+    /** {@code random} is what sealing draws, in order: 32 bytes for the salt, 64 for a write-only r, and 64 for s. */
+    record Sealed(
+            int lot,
+            Line line,
+            long revision,
+            String reference,
+            byte[] mark,
+            Optional<Money> amount,
+            Money deposit,
+            boolean writeOnly,
+            byte[] random,
+            Digest slot,
+            byte[] entry,
+            Optional<Money> readBack) {}
+
+    /** One account's entries in rank order. The lists have positions among them, and -1 for none. */
+    record Book(
+            Money funds,
+            List<Word> entries,
+            List<Integer> below,
+            List<Integer> standing,
+            List<Integer> tieEntries,
+            List<Integer> unfunded) {}
+
+    record Word(
+            int lot, Line line, long revision, boolean withdrawal, Digest slot, Optional<Money> amount, Money deposit) {
+        AccountLines.Entry entry() {
+            return new AccountLines.Entry(
+                    lot,
+                    line,
+                    new Precedence(revision, withdrawal, slot),
+                    amount.map(Money::cents).orElse(Amounts.UNOPENABLE),
+                    deposit.cents());
+        }
+    }
+
+    private static final FileFormat<Vectors> FORMAT = new FileFormat<>("line-vectors", 1, Vectors.class, false);
+    private static final Domain SEEDS = new Domain("wire-vectors");
+    private static final long NOW_NS = 1_803_895_199_123_456_789L;
+    private static final Money AMOUNT = new Money(184_050);
+    private static final Money DEPOSIT = new Money(500_000);
+
+    private final Cluster cluster = WireVectorsTest.cluster();
+    private final Digest auction = SEEDS.hash("auction");
+    private final Sealer sealer = new Sealer(cluster, auction);
+    private final Sealer.Bidder bidder =
+            new Sealer.Bidder(SigningKey.fromSeed(SEEDS.hash("hydro").bytes()), cluster.shardOf("hydro"));
+    private final KeySecrets secrets = new KeySecrets(bidder.key(), auction);
+
+    @Test
+    void theCommittedVectorsAreWhatThisCodeMakes() throws IOException {
+        String made = new String(FORMAT.encode(vectors()), StandardCharsets.UTF_8);
+        Files.writeString(Path.of("target/line-vectors.json"), made);
+        assertEquals(Files.readString(Path.of("src/test/resources/line-vectors.json")), made);
+    }
+
+    private Vectors vectors() {
+        Revision now = Revision.at(NOW_NS);
+        Further further = further(2, AMOUNT, "süd/7", 0);
+        return new Vectors(
+                ClusterFile.of(cluster),
+                auction,
+                bidder.shard(),
+                bidder.key().seed(),
+                LongStream.of(0, NOW_NS, Long.MAX_VALUE)
+                        .mapToObj(timeNs -> new Dated(
+                                Long.toString(timeNs), Revision.at(timeNs).value()))
+                        .toList(),
+                List.of(further, further(2, AMOUNT, "süd/7", 1), further(0, Money.MAX, "", 0)),
+                List.of(
+                        sealed(2, Line.FIRST, now, "", Optional.of(AMOUNT), false),
+                        sealed(2, further.line(), now, "süd/7", Optional.of(AMOUNT), false),
+                        sealed(0, Line.numbered(300), new Revision(Revision.MOST), "a", Optional.of(Money.MAX), false),
+                        sealed(1, Line.FIRST, new Revision(Revision.LEAST), "a", Optional.of(AMOUNT), true),
+                        sealed(2, further.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
+                IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList());
+    }
+
+    private Further further(int lot, Money amount, String reference, int twin) {
+        return new Further(lot, amount, reference, twin, secrets.furtherLine(lot, amount, reference, twin));
+    }
+
+    private Sealed sealed(
+            int lot, Line line, Revision revision, String reference, Optional<Money> amount, boolean writeOnly) {
+        Money deposit = amount.isPresent() ? DEPOSIT : Money.ZERO;
+        long mark = secrets.mark(lot, reference);
+        List<Sealer.Value> value = List.of(new Sealer.Value(bidder, lot, line, revision, mark, amount, deposit));
+        long seed = revision.value() + line.low();
+        byte[] random = new byte[32 + (writeOnly ? 64 : 0) + (amount.isPresent() ? 64 : 0)];
+        new Random(seed).nextBytes(random);
+        Entries entry =
+                writeOnly ? sealer.sealWriteOnly(value, new Random(seed)) : sealer.seal(value, new Random(seed));
+        return new Sealed(
+                lot,
+                line,
+                revision.value(),
+                reference,
+                Wire.encode(mark),
+                amount,
+                deposit,
+                writeOnly,
+                random,
+                entry.slot(auction, bidder.shard(), 0),
+                entry.bytes(),
+                Amounts.money(sealer.readBack(bidder.key(), entry)[0]));
+    }
+
+    /** Few lines, revisions and prices, so that every rule for equal ones is met. */
+    private static Book book(int seed) {
+        Random dice = new Random(SEEDS.hash(seed).w0());
+        List<Word> words = Stream.generate(() -> word(dice)).limit(14).toList();
+        AccountLines lines = new AccountLines(words.stream().map(Word::entry).toList());
+        Money funds = new Money(500 + 500L * dice.nextInt(4));
+        return new Book(
+                funds,
+                words,
+                IntStream.range(0, words.size()).mapToObj(lines::below).toList(),
+                lines.standing().boxed().toList(),
+                lines.standing().mapToObj(lines::tieEntry).toList(),
+                lines.unfunded(funds).stream().boxed().toList());
+    }
+
+    private static Word word(Random dice) {
+        boolean withdrawal = dice.nextInt(5) == 0;
+        return new Word(
+                dice.nextInt(2),
+                Line.numbered(1 + dice.nextInt(2)),
+                Revision.LEAST + dice.nextInt(3),
+                withdrawal,
+                SEEDS.hash(dice.nextLong()),
+                Optional.of(new Money(dice.nextInt(5) == 0 ? 300 : 200))
+                        .filter(_ -> !withdrawal && dice.nextInt(9) > 0),
+                new Money(withdrawal ? 0 : dice.nextInt(5) == 0 ? 900 : 400));
+    }
+}
