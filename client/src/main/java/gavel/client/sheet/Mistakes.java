@@ -25,7 +25,7 @@ public final class Mistakes extends IllegalArgumentException {
         return all;
     }
 
-    private static String describe(String heading, List<String> all) {
+    public static String describe(String heading, List<String> all) {
         if (all.size() == 1) {
             return heading + ": " + all.getFirst();
         }

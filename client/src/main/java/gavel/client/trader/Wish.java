@@ -12,17 +12,20 @@ import java.util.Optional;
  *
  * @param deposit empty for the lot's listed deposit, or else the account's flat one
  * @param reference the trader's own note, which never leaves its machine. It may be empty
+ * @param line the number of the line that it is to take. If it is empty, the library chooses
  * @param row where it is in its file, for error messages
  */
-public record Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {
+public record Wish(
+        String lot, Money amount, Optional<Money> deposit, String reference, String line, Optional<Long> row) {
     public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
-            List.of("deposit", "reference"),
+            List.of("deposit", "reference", "line"),
             row -> new Wish(
                     row.lot("lot"),
                     row.money("amount"),
                     row.optionalMoney("deposit"),
                     row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
+                    row.text("line", text -> text).orElse(""),
                     Optional.of(row.number())));
 
     private static final int MAX_REFERENCE_LENGTH = 200;
@@ -32,8 +35,16 @@ public record Wish(String lot, Money amount, Optional<Money> deposit, String ref
         checked(reference);
     }
 
+    public Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {
+        this(lot, amount, deposit, reference, "", row);
+    }
+
     public static Wish of(String lot, Money amount, Optional<Money> deposit, String reference) {
-        return new Wish(Texts.lot(lot), amount, deposit, Texts.clean(reference), Optional.empty());
+        return new Wish(Texts.lot(lot), amount, deposit, Texts.clean(reference), "", Optional.empty());
+    }
+
+    public Wish onLine(String number) {
+        return new Wish(lot, amount, deposit, reference, number, row);
     }
 
     /** Says where a mistake in this bid is. */

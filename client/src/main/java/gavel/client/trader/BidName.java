@@ -1,0 +1,78 @@
+package gavel.client.trader;
+
+import gavel.client.sheet.Row;
+import gavel.client.sheet.Sheet;
+import gavel.client.sheet.Texts;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Says which bid is to be changed. The bid must fit every part that is not empty.
+ *
+ * @param which its reference, its lot or the start of its slot
+ * @param row where it is in its file, for error messages
+ */
+public record BidName(String which, String lot, String reference, String line, Optional<Long> row) {
+    /** A file of bids to withdraw. It takes all above the header for titles, which {@link #file} does not. */
+    public static final Sheet.Layout<BidName> FILE = file(_ -> false);
+
+    static final Pattern SLOT_START = Pattern.compile("[0-9a-f]{6,64}");
+
+    /** A file of bids to withdraw. Any title reads as a row of it, so only the auction's lots tell the two apart. */
+    public static Sheet.Layout<BidName> file(Predicate<String> isLot) {
+        return new Sheet.Layout<>(
+                List.of("lot"), List.of("reference", "slot", "line"), BidName::in, name -> !isLot.test(name.lot()));
+    }
+
+    public static BidName of(String which) {
+        return new BidName(Texts.clean(which), "", "", "", Optional.empty());
+    }
+
+    public static BidName of(String lot, String reference) {
+        return new BidName("", Texts.lot(lot), Texts.clean(reference), "", Optional.empty());
+    }
+
+    public static BidName onLine(String lot, String line) {
+        return new BidName("", Texts.lot(lot), "", line, Optional.empty());
+    }
+
+    static BidName in(Row row) {
+        return new BidName(
+                row.text("slot", BidName::slotStart).orElse(""),
+                row.lot("lot"),
+                row.note("reference", text -> text).orElse(""),
+                row.text("line", text -> text).orElse(""),
+                Optional.of(row.number()));
+    }
+
+    boolean isOnlyLot() {
+        return which.isEmpty() && reference.isEmpty() && line.isEmpty();
+    }
+
+    /** Says where a mistake about this bid is. */
+    String mistake(String problem) {
+        return row.map(number -> "row " + number + ": ").orElse("") + problem;
+    }
+
+    /** As it follows "no bid has". */
+    String describe() {
+        if (lot.isEmpty()) {
+            return "the reference, lot or slot " + Texts.quote(which);
+        }
+        return "the lot " + Texts.quote(lot)
+                + (reference.isEmpty() ? "" : " and the reference " + Texts.quote(reference))
+                + (line.isEmpty() ? "" : " and the line " + line)
+                + (which.isEmpty() ? "" : " and the slot " + Texts.quote(which));
+    }
+
+    private static String slotStart(String text) {
+        String digits = text.toLowerCase(Locale.ROOT);
+        if (!SLOT_START.matcher(digits).matches()) {
+            throw new IllegalArgumentException(Texts.quote(text) + " is not the first 6 or more digits of a slot");
+        }
+        return digits;
+    }
+}

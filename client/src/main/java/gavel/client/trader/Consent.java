@@ -1,0 +1,32 @@
+package gavel.client.trader;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The slips that a trader means. No part implies another.
+ *
+ * @param kinds every slip of these kinds
+ * @param ids single slips, as a preview showed them
+ */
+public record Consent(Set<Slip.Kind> kinds, Set<String> ids) {
+    public static final Consent NONE = of();
+
+    public Consent {
+        kinds = Set.copyOf(kinds);
+        ids = Set.copyOf(ids);
+    }
+
+    public static Consent of(Slip.Kind... kinds) {
+        return new Consent(Set.of(kinds), Set.of());
+    }
+
+    /** Covers what the plan showed, and nothing that has come about since. */
+    public static Consent to(Plan plan) {
+        return new Consent(Set.of(), plan.slips().stream().map(Slip::id).collect(Collectors.toSet()));
+    }
+
+    public boolean covers(Slip slip) {
+        return kinds.contains(slip.kind()) || ids.contains(slip.id());
+    }
+}

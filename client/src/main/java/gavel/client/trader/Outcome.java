@@ -1,0 +1,50 @@
+package gavel.client.trader;
+
+import gavel.protocol.api.AuctionInfo;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What came of a request.
+ *
+ * @param auction where it went, which for a change is the present listing of a postponed auction
+ * @param rows one for each step of its plan
+ */
+public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats) {
+    public enum Verdict {
+        /** It has a receipt, and a quorum has since shown nothing that overrides it. */
+        DONE,
+        /** It is stored, and may or may not count. The same request is safe to give again. */
+        UNCONFIRMED,
+        /** It never counts in this listing. */
+        REFUSED,
+        /** A later instruction for the bid takes its place. */
+        OVERRIDDEN,
+        /** It was given before, and the replacement or withdrawal that followed it is confirmed. */
+        PASSED_OVER,
+        /** The listing is cancelled. It is stored as the last word, for {@link Request.Again} from this folder. */
+        WAITING,
+        /** See {@link Plan.Step#whyLeftOut}. */
+        LEFT_OUT
+    }
+
+    /**
+     * What came of one step.
+     *
+     * @param bid the one that it placed, asked for or withdrew. It is empty for a withdrawal from a lot that showed none
+     * @param why for people, unless it is done
+     */
+    public record Row(Plan.Step step, Verdict verdict, Optional<OwnBid> bid, Optional<String> why) {}
+
+    public List<OwnBid> bids() {
+        return rows.stream().flatMap(row -> row.bid().stream()).toList();
+    }
+
+    /** How many rows had been given before. */
+    public int repeats() {
+        return (int) rows.stream()
+                .map(row -> row.step().action())
+                .filter(action -> action == Plan.Action.REPEAT || action == Plan.Action.PASS_OVER)
+                .count();
+    }
+}

@@ -1,0 +1,65 @@
+package gavel.client.trader;
+
+import gavel.protocol.Money;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a request would do.
+ *
+ * @param steps one for each row of the request, in its order, but for rows that have a mistake
+ * @param mistakes with any, nothing is sent, whatever the consent
+ * @param doubt why it may be out of date, if no quorum could be read
+ */
+public record Plan(List<Step> steps, List<String> mistakes, Optional<String> doubt) {
+    public enum Action {
+        PLACE,
+        REPLACE,
+        /** A replacement with the amount and deposit that the bid has. It is sealed again, and keeps its place in a tie. */
+        KEEP,
+        WITHDRAW,
+        /** It was given before and is still the last word, so it adds no bid. */
+        REPEAT,
+        /** It was given before, and the bid has since been replaced or withdrawn. That stays so. */
+        PASS_OVER,
+        /** A bid that waits is placed again. */
+        CARRY,
+        /** A bid that waits is not placed again. */
+        LEAVE_OUT
+    }
+
+    /**
+     * What is done about one bid.
+     *
+     * @param from the bid as it was when this was planned, if there was one
+     * @param amount empty for a withdrawal, and for a bid whose amount cannot be read
+     * @param beside the account's other bids on the lot that a new one would stand beside, ten at most
+     * @param slips also those that have consent. One without it stops the request, but {@link Request.Again} only leaves that bid out
+     * @param whyLeftOut empty if the request itself left it out
+     */
+    public record Step(
+            Action action,
+            String lot,
+            String line,
+            String reference,
+            Optional<OwnBid> from,
+            Optional<Money> amount,
+            Money deposit,
+            List<OwnBid> beside,
+            List<Slip> slips,
+            Optional<String> whyLeftOut) {
+        /** Names this very bid, for the request that confirms a preview. */
+        public BidName name() {
+            return from.map(OwnBid::name).orElseGet(() -> BidName.onLine(lot, line));
+        }
+
+        @Override
+        public String toString() {
+            return action + " on " + lot;
+        }
+    }
+
+    public List<Slip> slips() {
+        return steps.stream().flatMap(step -> step.slips().stream()).distinct().toList();
+    }
+}

@@ -1,0 +1,20 @@
+package gavel.client.trader;
+
+import java.util.List;
+
+/** One command of a trader. {@link Bids#plan} shows what it would do, and {@link Bids#send} does it. */
+public sealed interface Request {
+    /** New bids. One that was given before is not placed twice. */
+    record Place(List<Wish> wishes) implements Request {}
+
+    record Replace(List<Repricing> repricings) implements Request {}
+
+    record Withdraw(List<BidName> names) implements Request {}
+
+    /**
+     * Places the last word on each bid again, after a postponement or after the key was revoked.
+     *
+     * @param without bids to leave out. They go on waiting
+     */
+    record Again(List<BidName> without) implements Request {}
+}

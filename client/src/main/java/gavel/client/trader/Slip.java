@@ -1,0 +1,22 @@
+package gavel.client.trader;
+
+/**
+ * Something that is usually a mistake, and is sent only with the trader's {@link Consent}.
+ *
+ * @param id the same whenever this slip is found in the same request, so that consent can be given to it alone
+ * @param message says where and what it is, and not how to allow it
+ */
+public record Slip(Kind kind, String id, String message) {
+    public enum Kind {
+        /** An amount outside the lot's listed range. */
+        RANGE,
+        /** A deposit so near its amount that it gives the amount away. */
+        DEPOSIT,
+        /** A new bid on a lot where the account has one. */
+        FURTHER,
+        /** A bid is placed although the account's earlier instructions could not all be read. */
+        UNREAD,
+        /** The last word on a bid was given under a key that has been replaced, and not from this folder. */
+        OLD_KEY
+    }
+}
