@@ -70,13 +70,8 @@ public abstract class Action implements Callable<Integer> {
         spec.commandLine().getErr().println(line);
     }
 
-    /** Reads a CSV or xlsx file, and names the columns that it has no use for. */
     protected final <T> List<T> rows(Sheet.Layout<T> layout, Path file) {
-        Sheet<T> sheet = layout.read(file);
-        if (!sheet.ignored().isEmpty()) {
-            note("Columns not used: " + String.join(", ", sheet.ignored()));
-        }
-        return sheet.rows();
+        return layout.read(file).rows();
     }
 
     /** A progress bar, which shows only on a terminal. */

@@ -50,7 +50,7 @@ class ChangesFromFileTest extends Market {
                 .contains("row 2, column amount: 450.00 is outside", "8991.00 free");
         assertThat(refused("bid withdraw --file %s", file("gone", "lot,reference\nnorth,a\nnorth,z\n")))
                 .contains("row 3: no bid has");
-        assertThat(refused("bid withdraw --file %s", file("gone", "Withdrawals\nnorth\nlot\nsouth\n")))
+        assertThat(refused("bid withdraw --file %s", file("gone", "# Withdrawals\nnorth\nlot\nsouth\n")))
                 .contains("row 2: it is above the header")
                 .doesNotContain("row 1");
         assertThat(refused("bid withdraw a --file %s", file("gone", "lot\nsouth\n")))

@@ -179,7 +179,7 @@ final class Desk {
 
     Preview preview(Digest auction, String fileName, byte[] file, boolean force) {
         Sheet<Wish> sheet = Wish.FILE.read(fileName, file);
-        return preview(auction, sheet.rows(), sheet.ignored(), force);
+        return preview(auction, sheet.rows(), List.of(), force);
     }
 
     Bids.Placed place(Digest auction, Confirmed confirmed, boolean force) {
@@ -190,12 +190,12 @@ final class Desk {
 
     ChangePreview previewReplacing(Digest auction, String fileName, byte[] file, boolean force) {
         Sheet<Repricing> sheet = Repricing.FILE.read(fileName, file);
-        return new ChangePreview(bids(auction).planReplacing(sheet.rows(), force), sheet.ignored());
+        return new ChangePreview(bids(auction).planReplacing(sheet.rows(), force), List.of());
     }
 
     ChangePreview previewWithdrawing(Digest auction, String fileName, byte[] file) {
-        Sheet<BidName> sheet = BidName.file(bids(auction)::hasLot).read(fileName, file);
-        return new ChangePreview(bids(auction).planWithdrawing(sheet.rows()), sheet.ignored());
+        Sheet<BidName> sheet = BidName.FILE.read(fileName, file);
+        return new ChangePreview(bids(auction).planWithdrawing(sheet.rows()), List.of());
     }
 
     List<OwnBid> replaceAll(Digest auction, ConfirmedChanges confirmed, boolean force) {

@@ -34,9 +34,7 @@ final class AccountOrders {
         /** @param setsDeposit whether the file has that column, in which an empty cell clears the deposit */
         private record Given(Instruction.Enrolment account, boolean setsDeposit) {}
 
-        private static final Sheet.Layout<Given> FILE = new Sheet.Layout<>(
-                Imports.ACCOUNTS.required(),
-                Imports.ACCOUNTS.optional(),
+        private static final Sheet.Layout<Given> FILE = Imports.ACCOUNTS.reading(
                 row -> new Given(Imports.ACCOUNTS.read().apply(row), row.hasColumn("deposit")));
 
         @Parameters(

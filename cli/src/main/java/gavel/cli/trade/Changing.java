@@ -215,7 +215,7 @@ abstract class Changing extends TraderAction {
                 Offline auction = new Offline(trader, which.word());
                 auction.withdraw(
                         namesFile != null
-                                ? rows(BidName.file(auction::hasBidOn), namesFile)
+                                ? rows(BidName.FILE, namesFile)
                                 : List.of(BidName.of(Objects.requireNonNull(named))));
                 return "the withdrawal is stored in the folder and was not sent, so the bids may still win";
             } catch (IllegalArgumentException e) {
@@ -240,7 +240,7 @@ abstract class Changing extends TraderAction {
         @Override
         Instruction many(Path file) {
             return (auction, bids) -> {
-                List<BidName> names = rows(BidName.file(bids::hasLot), file);
+                List<BidName> names = rows(BidName.FILE, file);
                 Bids.Withdrawn withdrawn;
                 try (LazyBar bar = new LazyBar(total -> progress("Withdrawals", total))) {
                     withdrawn = bids.withdraw(names, bar);

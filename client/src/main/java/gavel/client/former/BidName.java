@@ -6,7 +6,6 @@ import gavel.client.sheet.Texts;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -16,16 +15,14 @@ import java.util.regex.Pattern;
  * @param row where it is in its file, for error messages
  */
 public record BidName(String which, String lot, String reference, Optional<Long> row) {
-    /** A file of bids to withdraw. It takes all above the header for titles, which {@link #file} does not. */
-    public static final Sheet.Layout<BidName> FILE = file(_ -> false);
+    /** A file of bids to withdraw. */
+    public static final Sheet.Layout<BidName> FILE = new Sheet.Layout<>(
+            List.of("lot"),
+            List.of("reference", "slot"),
+            List.of("amount", "deposit", "state", "stamp", "auction", "version"),
+            BidName::in);
 
     static final Pattern SLOT_START = Pattern.compile("[0-9a-f]{6,64}");
-
-    /** A file of bids to withdraw. Any title reads as a row of it, so only the auction's lots tell the two apart. */
-    public static Sheet.Layout<BidName> file(Predicate<String> isLot) {
-        return new Sheet.Layout<>(
-                List.of("lot"), List.of("reference", "slot"), BidName::in, name -> !isLot.test(name.lot()));
-    }
 
     public static BidName of(String which) {
         return new BidName(Texts.clean(which), "", "", Optional.empty());

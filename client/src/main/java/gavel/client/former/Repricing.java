@@ -17,6 +17,7 @@ public record Repricing(BidName bid, Money amount, Optional<Money> deposit, Opti
     public static final Sheet.Layout<Repricing> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
             List.of("deposit", "reference", "slot"),
+            List.of("state", "stamp", "auction", "version"),
             row -> new Repricing(BidName.in(row), row.money("amount"), row.optionalMoney("deposit")));
 
     public Repricing(BidName bid, Money amount, Optional<Money> deposit) {

@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Whether the cells of a line of text are under the headings that they were meant for. Text is typed, or written by
@@ -39,17 +38,14 @@ final class Alignment {
             "[^,]*(,[0-9]{3}){1,3},([0-9]{3}%2$s|0[0-9]{2}|[0-9]{3} ?%1$s)[^0-9.,]*(,.*)?".formatted(EURO, CENTS),
             Pattern.DOTALL);
 
-    private static final Pattern POINT_OR_SIGN = Pattern.compile("[0-9][.,][0-9]|^-");
     private static final Pattern HAS_CENTS = Pattern.compile("\\.[0-9]");
 
     private static final Pattern ENDS_IN_CENTS = Pattern.compile("[0-9][.,][0-9]{2}[^0-9]*$");
-    private static final Pattern FIGURE = Pattern.compile("[^ 0-9]*[0-9][^ ]*( [^ ]+)?");
 
     private final char separator;
     private final List<String> headings;
     private final Map<String, Integer> columns;
     private final Predicate<Row> reads;
-    private final Predicate<Grid.Line> hasAmount;
     private final int named;
 
     /** The width of a whole row that ends with a separator. */
@@ -63,13 +59,11 @@ final class Alignment {
             List<String> headings,
             Map<String, Integer> columns,
             Predicate<Row> reads,
-            Predicate<Grid.Line> hasAmount,
             List<Grid.Line> body) {
         this.separator = separator;
         this.headings = headings;
         this.columns = columns;
         this.reads = reads;
-        this.hasAmount = hasAmount;
         this.named = filled(headings);
         boolean onlyRowsAreClosed = body.stream().allMatch(Alignment::isClosed)
                 && body.stream().anyMatch(line -> line.cells().size() > headings.size());
@@ -82,65 +76,15 @@ final class Alignment {
 
     /** For faults that explain why a line cannot be read. */
     void checkWidth(Grid.Line line) {
-        boolean tooWide = separator == ','
-                ? line.cells().size() > headings.size()
-                        || IntStream.range(1, line.cells().size())
-                                .anyMatch(i -> headings.get(i).isEmpty()
-                                        && !line.cell(i).text().isEmpty())
-                : filled(line) > headings.size();
-        if (tooWide) {
+        if (filled(line) > headings.size() || (separator == ',' && line.cells().size() > headings.size())) {
             throw new IllegalArgumentException("it has more cells than the header has names: " + quoting());
         }
-        if (swallowed(line).count() > 1 || takesInARowAtADitto(line)) {
-            throw new IllegalArgumentException("it " + CsvGrids.OPEN_QUOTE);
-        }
-    }
-
-    /** The first row may then be blank where it matters, and so look like no row. */
-    private boolean takesInARowAtADitto(Grid.Line line) {
-        String border = String.valueOf(separator);
-        return line.cells().stream()
-                        .anyMatch(cell ->
-                                cell.text().startsWith(border) || cell.text().endsWith(border))
-                && line.unquoted().stream().skip(1).anyMatch(inner -> reads.test(new Row(inner, columns)));
-    }
-
-    /** For the header, and the titles above it. */
-    void checkHead(Grid.Line line) {
-        if (swallowed(line).anyMatch(Grid.Line::hasDigit)) {
-            throw new IllegalArgumentException("row " + line.number() + " " + CsvGrids.OPEN_QUOTE);
-        }
-    }
-
-    /**
-     * A line with a mistake of its own is a row too, if it has a figure. So has an address, which begins with several
-     * words. It then takes a figure that looks like an amount, or a last quote that begins a cell.
-     */
-    private Stream<Grid.Line> swallowed(Grid.Line line) {
-        boolean endsAtDitto = line.cells().stream().anyMatch(cell -> cell.text().endsWith(String.valueOf(separator)));
-        return line.unquoted().stream()
-                .filter(inner -> reads.test(new Row(inner, columns))
-                        || figures(inner)
-                                .anyMatch(figure -> endsAtDitto
-                                        || !inner.cell(0).text().contains(" ")
-                                        || POINT_OR_SIGN.matcher(figure).find()));
-    }
-
-    /** Those of a line that has one in the place of the amount, or has the header's width. */
-    private Stream<String> figures(Grid.Line line) {
-        return hasAmount.test(line)
-                ? line.cells().stream().filter(Grid.Cell::hasFigure).map(Grid.Cell::text)
-                : line.cells().stream()
-                        .skip(1)
-                        .map(Grid.Cell::text)
-                        .filter(text -> line.cells().size() >= named
-                                && FIGURE.matcher(text).matches());
     }
 
     /** For a row that has been read, and so knows what each column holds. */
     void checkOneReading(Grid.Line line, Row row) {
         int missing = missing(line);
-        int extra = Math.max(line.cells().size() - headings.size(), filled(line) - named);
+        int extra = line.cells().size() - headings.size();
         if (missing > 0 && separator == ',') {
             splitAmount(line, row).ifPresent(amount -> {
                 throw new IllegalArgumentException(
@@ -253,7 +197,7 @@ final class Alignment {
 
     private String quoting() {
         return switch (separator) {
-            case ',' -> "put an amount that has a comma in quotes";
+            case ',' -> "put an amount that has a comma in quotes, and give each column a heading";
             case ';' -> "put text that has a semicolon in quotes, and give each column a heading";
             default -> "put text that has a tab in quotes, and give each column a heading";
         };

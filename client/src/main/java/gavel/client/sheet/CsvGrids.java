@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -64,23 +63,28 @@ final class CsvGrids {
     }
 
     private static Grid.Line line(CSVRecord row, String text, CSVFormat format) {
-        List<Grid.Cell> cells = row.stream().map(Grid.Cell::of).toList();
         String separator = format.getDelimiterString();
         if (row.stream().anyMatch(cell -> liesBetweenDittos(cell, separator))) {
-            throw new UncheckedIOException(new IOException("row " + row.getRecordNumber()
-                    + " opens a quote that stands alone, like a ditto mark, and takes in the cells after it:"
-                    + " write the text out"));
+            throw fault(
+                    row,
+                    "opens a quote that stands alone, like a ditto mark, and takes in the cells after it:"
+                            + " write the text out");
         }
-        List<String> tall = row.stream()
-                .filter(cell -> cell.contains("\n") || cell.contains("\r"))
-                .toList();
-        if (!tall.isEmpty() || row.stream().anyMatch(cell -> cell.startsWith(separator))) {
+        if (row.stream().anyMatch(cell -> isTall(cell) || cell.startsWith(separator))) {
             checkQuotes(row, text, format);
         }
-        if (tall.stream().noneMatch(cell -> cell.contains(separator))) {
-            return new Grid.Line(row.getRecordNumber(), cells);
-        }
-        return new Grid.Line(row.getRecordNumber(), cells, unquoted(row, separator));
+        return new Grid.Line(
+                row.getRecordNumber(),
+                row.stream().map(Grid.Cell::of).toList(),
+                row.stream().anyMatch(cell -> isTall(cell) && cell.contains(separator)));
+    }
+
+    private static boolean isTall(String cell) {
+        return cell.contains("\n") || cell.contains("\r");
+    }
+
+    private static UncheckedIOException fault(CSVRecord row, String what) {
+        return new UncheckedIOException(new IOException("row " + row.getRecordNumber() + " " + what));
     }
 
     /** Whether the quotes around it would each be a whole cell, if they were not quotes. */
@@ -93,26 +97,6 @@ final class CsvGrids {
                 && borders.indexOf(text.charAt(text.length() - 1)) >= 0;
     }
 
-    /** Only the cells of several lines lose their quotes. The others are sound, whatever they hold. */
-    private static List<Grid.Line> unquoted(CSVRecord row, String separator) {
-        List<List<Grid.Cell>> lines = new ArrayList<>(List.of(new ArrayList<>()));
-        for (String cell : row) {
-            String[] parts = cell.split("\r\n|\r|\n", -1);
-            for (int i = 0; i < parts.length; i++) {
-                if (i > 0) {
-                    lines.add(new ArrayList<>());
-                }
-                Stream.of(parts.length == 1 ? parts : parts[i].split(separator, -1))
-                        .map(Grid.Cell::of)
-                        .forEach(lines.getLast()::add);
-            }
-        }
-        return lines.stream()
-                .filter(cells -> cells.size() > 1)
-                .map(cells -> new Grid.Line(row.getRecordNumber(), cells))
-                .toList();
-    }
-
     /** Text after a closing quote mostly does no harm. Across lines, or after a ditto mark, that quote was meant to open another cell. */
     private static void checkQuotes(CSVRecord row, String text, CSVFormat format) {
         try (StringReader rest = new StringReader(text)) {
@@ -121,8 +105,8 @@ final class CsvGrids {
                             rest, format.builder().setTrailingData(false).get())
                     .iterator()
                     .next();
-        } catch (IOException | UncheckedIOException e) {
-            throw new UncheckedIOException(new IOException("row " + row.getRecordNumber() + " " + OPEN_QUOTE, e));
+        } catch (IOException | UncheckedIOException _) {
+            throw fault(row, OPEN_QUOTE);
         }
     }
 }

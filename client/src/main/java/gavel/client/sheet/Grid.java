@@ -19,11 +19,11 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
     /**
      * A row, with the number that a spreadsheet shows beside it.
      *
-     * @param unquoted if a quoted cell has several lines and a separator, the rows that this would be without quotes
+     * @param mayHoldRows whether a quoted cell has a line break and a separator, as rows between two stray quotes do
      */
-    record Line(long number, List<Cell> cells, List<Line> unquoted) {
+    record Line(long number, List<Cell> cells, boolean mayHoldRows) {
         Line(long number, List<Cell> cells) {
-            this(number, cells, List.of());
+            this(number, cells, false);
         }
 
         Cell cell(int column) {
@@ -70,11 +70,6 @@ record Grid(String name, Optional<Character> separator, Supplier<Stream<Line>> l
 
         boolean hasDigit() {
             return text.chars().anyMatch(Character::isDigit);
-        }
-
-        /** Whether it has a digit, or stands for a figure that the spreadsheet could not give, as #N/A does. */
-        boolean hasFigure() {
-            return hasDigit() || text.startsWith("#") || kind == Kind.ERROR || kind == Kind.UNCALCULATED;
         }
     }
 }

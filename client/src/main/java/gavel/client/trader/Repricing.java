@@ -15,6 +15,7 @@ public record Repricing(BidName bid, Money amount, Optional<Money> deposit) {
     public static final Sheet.Layout<Repricing> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
             List.of("deposit", "reference", "slot", "line"),
+            Wish.LISTED,
             row -> new Repricing(BidName.in(row), row.money("amount"), row.optionalMoney("deposit")));
 
     @Override

@@ -17,9 +17,13 @@ import java.util.Optional;
  */
 public record Wish(
         String lot, Money amount, Optional<Money> deposit, String reference, String line, Optional<Long> row) {
+    /** What a table of bids that Gavel wrote has besides. A file may keep these columns, whether or not it uses them. */
+    static final List<String> LISTED = List.of("amount", "deposit", "state", "stamp", "slot", "auction", "version");
+
     public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
             List.of("deposit", "reference", "line"),
+            LISTED,
             row -> new Wish(
                     row.lot("lot"),
                     row.money("amount"),

@@ -74,7 +74,7 @@ class SheetTest {
     @CsvSource(delimiter = '|', textBlock = """
             Title//lot;amount/a;1/b;1.234 | row 5, column amount: "1.234" is ambiguous
             lot,amount/a,12,50            | row 2: it has more cells than the header
-            lot,amount,/a,12,50           | row 2: it has more cells than the header
+            lot,amount,/a,12,50           | row 2: "50" is in a column with no heading
             lot;amount/a;                 | row 2, column amount: it is empty
             lot;amount/a;1/Total;1        | row 3, column lot: "Total" looks like a row of totals
             lot;amount/a;1/Total (EUR);1  | looks like a row of totals
@@ -123,23 +123,23 @@ class SheetTest {
             throws IOException {
         String formula = "<c><f>100*1.1</f>" + Objects.toString(value, "") + "</c>";
         String one = "<c><v>1</v></c>";
-        byte[] file = rawWorkbook(
-                Objects.toString(inBook, ""),
-                Objects.toString(inSheet, ""),
-                texts("lot", "account", "key", "reserve", "amount", "deposit"),
-                texts(
-                                "north",
-                                "anna",
-                                SigningKey.generate(new Random(1))
-                                        .verifyingKey()
-                                        .toString())
-                        + formula.repeat(3));
-        for (Sheet.Layout<?> layout : List.of(Wish.FILE, Imports.LOTS, Imports.TRANSFERS, Imports.ACCOUNTS)) {
-            assertThatThrownBy(() -> layout.read("file", file))
+        String key = SigningKey.generate(new Random(1)).verifyingKey().toString();
+        Map<Sheet.Layout<?>, List<String>> files = Map.of(
+                Wish.FILE, List.of(texts("lot", "amount"), texts("north")),
+                Imports.LOTS, List.of(texts("lot", "reserve"), texts("north")),
+                Imports.TRANSFERS, List.of(texts("account", "amount"), texts("anna")),
+                Imports.ACCOUNTS, List.of(texts("account", "key", "deposit"), texts("anna", key)));
+        for (var kind : files.entrySet()) {
+            byte[] file = rawWorkbook(
+                    Objects.toString(inBook, ""),
+                    Objects.toString(inSheet, ""),
+                    kind.getValue().getFirst(),
+                    kind.getValue().getLast() + formula);
+            assertThatThrownBy(() -> kind.getKey().read("file", file))
                     .hasMessageContainingAll("row 2, column", "\"=100*1.1\" has no value", "recalculate");
         }
         byte[] typed = rawWorkbook(
-                Objects.toString(inBook, ""), "", texts("lot", "amount", "total"), texts("north") + one + formula);
+                Objects.toString(inBook, ""), "", texts("lot", "amount", "# total"), texts("north") + one + formula);
         assertThat(read(typed)).extracting(Wish::amount).containsExactly(new Money(100));
     }
 

@@ -159,7 +159,7 @@ class ShownCellsTest {
     @Test
     void aWorkbookWithManyComparisonsIsSound() throws IOException {
         String formula = "<c><f>" + "A1&gt;".repeat(100_001) + "0</f><v>1</v></c>";
-        assertThat(read(rawWorkbook("", "", HEADER, texts("a") + ONE + ONE + formula)))
+        assertThat(read(rawWorkbook("", "", HEADER, texts("a") + ONE + formula)))
                 .hasSize(1);
     }
 

@@ -1,0 +1,101 @@
+package gavel.client.sheet;
+
+import java.util.Currency;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What a file may hold besides the cells that are read. A price, a quantity or a currency beside an amount changes what
+ * it means, under a heading in any language. So nothing is passed over unless it is known to be harmless, or its writer
+ * has marked it so.
+ */
+final class Extras {
+    private static final String CURRENCY = "currency";
+    private static final Set<String> HARMLESS = Set.of("note", "notes", "comment", "comments", CURRENCY);
+    private static final Pattern EUROS = Pattern.compile("(?i)(" + Decimals.EUROS + ")?");
+    private static final Pattern SIGN_OR_CODE = Pattern.compile("[\\p{Sc}&&[^€]]|\\b(?!EUR)[A-Z]{3}\\b");
+
+    /** A comment, or the line by which Excel is told the separator. */
+    private static final Pattern MARKED_LINE = Pattern.compile("#( .*)?|sep=.?");
+
+    private Extras() {}
+
+    static void checkColumns(Header header, Sheet.Layout<?> layout) {
+        List<String> unknown = IntStream.range(0, header.headings().size())
+                .filter(i -> !isAllowed(header.headings().get(i), layout))
+                .mapToObj(i -> header.line().cell(i).text())
+                .toList();
+        if (!unknown.isEmpty()) {
+            throw new IllegalArgumentException(
+                    ("it has the column%s %s, which would be passed over and may change what the rows mean. The columns"
+                                    + " that count are %s, and money is in euros. If those say all that you mean, put"
+                                    + " # before each other heading, as in %s")
+                            .formatted(
+                                    unknown.size() == 1 ? "" : "s",
+                                    unknown.stream().map(Texts::quote).collect(Collectors.joining(", ")),
+                                    String.join(", ", layout.columns()),
+                                    Texts.quote("# " + unknown.getFirst())));
+        }
+    }
+
+    static void checkCells(Grid.Line line, List<String> headings) {
+        for (int i = 0; i < line.cells().size(); i++) {
+            String heading = i < headings.size() ? headings.get(i) : "";
+            String text = Texts.visible(line.cell(i).text());
+            if (heading.isEmpty() && !text.isEmpty()) {
+                throw new IllegalArgumentException(Texts.quote(text) + " is in a column with no heading: if it is only"
+                        + " a note, head that column #, and if it is part of the cell before, put the two in quotes");
+            }
+            if (heading.equals(CURRENCY) && !EUROS.matcher(text).matches()) {
+                throw new Row.Fault(CURRENCY, Texts.quote(text) + " is not euros, which all money must be in");
+            }
+        }
+    }
+
+    /**
+     * A sort that takes the header for a row leaves rows above it. A line there is a title only if it cannot be a whole
+     * row: it fills one cell, and that is too little to be read.
+     */
+    static Optional<String> faultOfTitle(Grid.Line line, Predicate<Grid.Line> readsAsRow) {
+        List<String> filled = line.cells().stream()
+                .map(Grid.Cell::text)
+                .filter(text -> !text.isEmpty())
+                .toList();
+        if (MARKED_LINE.matcher(filled.getFirst()).matches()) {
+            return Optional.empty();
+        }
+        if (filled.size() > 1 || readsAsRow.test(line)) {
+            return Optional.of(("it is above the header, but may be a row: move it below or, if it is a title, begin it"
+                            + " with # and a space, as in %s")
+                    .formatted(Texts.quote("# " + filled.getFirst())));
+        }
+        return SIGN_OR_CODE
+                .matcher(filled.getFirst())
+                .results()
+                .map(MatchResult::group)
+                .filter(Extras::isCurrency)
+                .findFirst()
+                .map(currency -> "this title names the currency " + currency + ", but all money must be in euros."
+                        + " If it is, begin the title with # and a space");
+    }
+
+    private static boolean isAllowed(String heading, Sheet.Layout<?> layout) {
+        return heading.isEmpty()
+                || heading.startsWith("#")
+                || HARMLESS.contains(heading)
+                || layout.columns().contains(heading)
+                || layout.passed().contains(heading);
+    }
+
+    private static boolean isCurrency(String signOrCode) {
+        return signOrCode.length() < 3
+                || Currency.availableCurrencies()
+                        .anyMatch(currency -> currency.getCurrencyCode().equals(signOrCode));
+    }
+}
