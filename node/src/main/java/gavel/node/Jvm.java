@@ -20,15 +20,16 @@ public final class Jvm {
     private Jvm() {}
 
     /**
-     * The start of a command that runs a validator on this JVM and class path. The caller adds flags of its own, then
-     * the main class.
+     * The start of a command that runs a validator on this JVM and class path. The caller adds the main class. Its
+     * flags come before the class path, since other processes see only the first 4 KiB of a command line.
      */
-    public static List<String> validatorCommand() {
+    public static List<String> validatorCommand(List<String> flags) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(options("common.options"));
         command.addAll(options("validator.options"));
         command.addAll(options(Runtime.version().feature() < 27 ? "marking-25.options" : "marking-27.options"));
+        command.addAll(flags);
         command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         return command;

@@ -37,7 +37,7 @@ class HeapReserveTest {
     /** In a JVM of its own, because a validator's flags end the process when its memory runs out. */
     @Test
     void givesItsRoomToAValidatorThatNeedsIt() throws Exception {
-        List<String> command = new ArrayList<>(Jvm.validatorCommand());
+        List<String> command = Jvm.validatorCommand(List.of());
         command.addAll(List.of("-Xmx" + HEAP_MB + "m", BusyValidator.class.getName()));
         Process validator =
                 new ProcessBuilder(command).redirectErrorStream(true).start();

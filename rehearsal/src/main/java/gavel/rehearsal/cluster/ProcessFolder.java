@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,8 +38,7 @@ public record ProcessFolder(Peer peer, Path dir) {
     }
 
     static Process spawn(List<String> jvmFlags, List<String> mainAndArguments, Path log) throws IOException {
-        List<String> command = new ArrayList<>(Jvm.validatorCommand());
-        command.addAll(jvmFlags);
+        List<String> command = Jvm.validatorCommand(jvmFlags);
         command.addAll(mainAndArguments);
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)

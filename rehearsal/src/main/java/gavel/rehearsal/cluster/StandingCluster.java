@@ -2,12 +2,10 @@ package gavel.rehearsal.cluster;
 
 import gavel.core.Peer;
 import gavel.protocol.file.DurableFiles;
-import gavel.rehearsal.files.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,22 +21,6 @@ public record StandingCluster(ClusterFolder folder) {
     private static final String DESK_HEAP = "-Xmx512m";
     private static final Pattern ADDRESS = Pattern.compile("http://\\S+\\R");
     private static final Duration STOP_WITHIN = Duration.ofSeconds(10);
-
-    /** A process id is only ours while the process has the start time that we noted. */
-    record Started(long pid, long startMs) {
-        static Started of(ProcessHandle process) {
-            return new Started(
-                    process.pid(),
-                    process.info().startInstant().map(Instant::toEpochMilli).orElse(0L));
-        }
-
-        Optional<ProcessHandle> find() {
-            // Start times are worked out from the boot time, which moves a little when the clock is corrected.
-            return ProcessHandle.of(pid)
-                    .filter(process -> Math.abs(of(process).startMs - startMs) < 2_000
-                            && process.info().command().isPresent());
-        }
-    }
 
     /** Opens the cluster that {@link #create} made in {@code dir}. */
     public static Optional<StandingCluster> open(Path dir) {
@@ -77,9 +59,9 @@ public record StandingCluster(ClusterFolder folder) {
                     List<String> command = Stream.concat(
                                     run.stream(), Stream.of(process.config().toString()))
                             .toList();
-                    Process spawned = process.spawn(JvmSizing.flags(all.size(), ROOM_FOR_BIDS), command);
+                    Process spawned =
+                            pidFile(process).spawn(JvmSizing.flags(all.size(), ROOM_FOR_BIDS), command, process.log());
                     started.put(process, spawned);
-                    JsonFiles.write(pidFile(process), Started.of(spawned.toHandle()));
                 }
             }
             Patience.await("the validators", () -> {
@@ -102,12 +84,11 @@ public record StandingCluster(ClusterFolder folder) {
      * @param run a main class and its arguments
      */
     public String openDesk(List<String> run) throws IOException, InterruptedException {
-        running(deskPidFile()).ifPresent(ProcessHandle::destroy);
+        deskPidFile().running().ifPresent(ProcessHandle::destroy);
         Path log = folder.dir().resolve("desk.log");
         // The address holds the desk's token.
         DurableFiles.writeSecret(log, new byte[0]);
-        Process desk = ProcessFolder.spawn(List.of(DESK_HEAP), run, log);
-        JsonFiles.write(deskPidFile(), Started.of(desk.toHandle()));
+        Process desk = deskPidFile().spawn(List.of(DESK_HEAP), run, log);
         Patience.await(
                 "the desk",
                 () -> !desk.isAlive() || ADDRESS.matcher(Files.readString(log)).find());
@@ -139,24 +120,20 @@ public record StandingCluster(ClusterFolder folder) {
     }
 
     public Optional<ProcessHandle> running(ProcessFolder process) {
-        return running(pidFile(process));
+        return pidFile(process).running();
     }
 
     private List<ProcessHandle> allRunning() {
         return Stream.concat(processes().stream().map(StandingCluster::pidFile), Stream.of(deskPidFile()))
-                .flatMap(file -> running(file).stream())
+                .flatMap(file -> file.running().stream())
                 .toList();
     }
 
-    private static Optional<ProcessHandle> running(Path pidFile) {
-        return Files.exists(pidFile) ? JsonFiles.read(pidFile, Started.class).find() : Optional.empty();
+    private PidFile deskPidFile() {
+        return new PidFile(folder.dir().resolve("desk-process.json"));
     }
 
-    private Path deskPidFile() {
-        return folder.dir().resolve("desk-process.json");
-    }
-
-    private static Path pidFile(ProcessFolder process) {
-        return process.dir().resolve("process.json");
+    private static PidFile pidFile(ProcessFolder process) {
+        return new PidFile(process.dir().resolve("process.json"));
     }
 }

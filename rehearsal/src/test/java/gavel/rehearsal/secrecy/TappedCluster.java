@@ -90,7 +90,7 @@ final class TappedCluster implements AutoCloseable {
         if (!Files.exists(config)) {
             NodeConfig.FORMAT.write(config, configs.get(validator - 1));
         }
-        List<String> command = new ArrayList<>(Jvm.validatorCommand());
+        List<String> command = Jvm.validatorCommand(List.of());
         command.addAll(SMALL_JVM);
         Stream.of(Tap.class.getName(), validator, cluster.size(), traffic.file(validator), fuse, config)
                 .forEach(argument -> command.add(argument.toString()));
