@@ -132,14 +132,14 @@ public final class Database implements AutoCloseable {
         });
     }
 
-    /** Opening looks at the tables, but would miss a lost blob file until someone asked for a batch in it. */
+    /** Opening looks at 16 tables and no blob file, so it would miss the loss of any other until a read needed it. */
     void requireEveryFile() {
         use("open", () -> {
             // A compaction could otherwise delete a file between the listing and the look.
             rocks.disableFileDeletions();
             try {
                 for (String file : rocks.getLiveFiles(false).files) {
-                    if (file.endsWith(".blob") && !Presence.exists(Path.of(folder + file))) {
+                    if ((file.endsWith(".sst") || file.endsWith(".blob")) && !Presence.exists(Path.of(folder + file))) {
                         throw new RocksDBException(file + " is gone", new Status(Status.Code.Corruption, null, null));
                     }
                 }
@@ -346,7 +346,7 @@ public final class Database implements AutoCloseable {
                 .setLevel0FileNumCompactionTrigger(8)
                 .setLevel0SlowdownWritesTrigger(200)
                 .setLevel0StopWritesTrigger(400)
-                // A vote's sync would otherwise queue behind the writing out of a whole file.
+                // Without direct writes, a vote's sync would otherwise queue behind the writing out of a whole file.
                 .setBytesPerSync(1 << 20)
                 .setMemtableMaxRangeDeletions(1_000)
                 .setMaxOpenFiles(512)

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 
 class StoreTest {
     private static final Peer SELF = new Peer(1, 0);
@@ -114,6 +116,27 @@ class StoreTest {
             fill();
             open().close();
             Files.delete(file(lost));
+            assertComesBackEmpty();
+        }
+    }
+
+    @Test
+    void anyOfManyTablesIsMissedAtTheStart() throws Exception {
+        int tables = 24;
+        for (int lost = 0; lost < tables; lost += 3) {
+            open().close();
+            try (Options smallTables = new Options().setTargetFileSizeBase(1);
+                    RocksDB rocks =
+                            RocksDB.open(smallTables, data.store(cluster).toString())) {
+                // Keys on both sides of the store's own, so that the compaction rewrites the table.
+                rocks.put(new byte[] {(byte) 255}, new byte[0]);
+                for (int row = 0; row < 2 * tables; row++) {
+                    rocks.put(key(1, row), new byte[LARGE]);
+                }
+                rocks.compactRange();
+            }
+            assertThat(files(".sst")).hasSizeGreaterThanOrEqualTo(tables);
+            Files.delete(files(".sst").get(lost));
             assertComesBackEmpty();
         }
     }
@@ -310,11 +333,14 @@ class StoreTest {
     }
 
     private Path file(String ending) throws IOException {
+        return files(ending).getLast();
+    }
+
+    private List<Path> files(String ending) throws IOException {
         try (Stream<Path> files = Files.list(data.store(cluster))) {
             return files.filter(file -> file.toString().endsWith(ending))
                     .sorted()
-                    .toList()
-                    .getLast();
+                    .toList();
         }
     }
 
