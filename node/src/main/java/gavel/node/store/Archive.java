@@ -78,7 +78,7 @@ public final class Archive {
             DurableFiles.sync(draft);
             Manifest manifest = read(draft, (_, _) -> {});
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.sync(DurableFiles.parent(file));
+            DurableFiles.syncFolder(DurableFiles.parent(file));
             List<Change> changes = deletions(auction);
             changes.add(new Database.Put(Refill.ARCHIVED.key(auction), Wire.encode(true)));
             database.write(changes, true);

@@ -195,7 +195,7 @@ public record DataFolder(Path path) {
                 folder.getFileName() + ".damaged-" + Instant.now().toEpochMilli());
         try {
             Files.move(folder, aside);
-            DurableFiles.sync(DurableFiles.parent(folder));
+            DurableFiles.syncFolder(DurableFiles.parent(folder));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

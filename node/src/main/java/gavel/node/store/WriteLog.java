@@ -79,7 +79,7 @@ final class WriteLog implements Closeable {
                 ? FileChannel.open(folder.resolve(FILE), WRITE, DirectWrites.option())
                 : ring;
         this.fileBytes = ring.size();
-        DurableFiles.sync(folder);
+        DurableFiles.syncFolder(folder);
     }
 
     /** Whether a log that ends here is known to have lost synced records. Ask before the first write. */

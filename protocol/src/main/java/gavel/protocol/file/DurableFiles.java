@@ -34,9 +34,20 @@ public final class DurableFiles {
         put(file, content, "rw-------", false);
     }
 
-    /** Makes a file's content, or a folder's list of names, durable. */
-    public static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    /** Makes a file's content durable. Windows does that only for a file that is open for writing. */
+    public static void sync(Path file) throws IOException {
+        force(file, StandardOpenOption.WRITE);
+    }
+
+    /** Makes a folder's list of names durable. Java cannot open a folder on Windows, where NTFS journals the names. */
+    public static void syncFolder(Path folder) throws IOException {
+        if (folder.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            force(folder, StandardOpenOption.READ);
+        }
+    }
+
+    private static void force(Path path, StandardOpenOption access) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, access)) {
             channel.force(true);
         }
     }
@@ -46,7 +57,7 @@ public final class DurableFiles {
         if (!Presence.isFolder(folder)) {
             createFolder(parent(folder));
             Files.createDirectories(folder);
-            sync(parent(folder));
+            syncFolder(parent(folder));
         }
     }
 
@@ -96,7 +107,7 @@ public final class DurableFiles {
                 } else {
                     publish(draft, file);
                 }
-                sync(folder);
+                syncFolder(folder);
             } finally {
                 Files.deleteIfExists(draft);
             }

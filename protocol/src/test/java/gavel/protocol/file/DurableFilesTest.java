@@ -2,8 +2,11 @@ package gavel.protocol.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,6 +42,16 @@ class DurableFilesTest {
                 assertThat(Files.readAllBytes(file)).containsExactly(won.indexOf(true));
                 assertThat(DurableFiles.parent(file).toFile().list()).containsExactly("key");
             }
+        }
+    }
+
+    @Test
+    void filesAreStoredWhereAFolderCannotBeOpened() throws Exception {
+        try (FileSystem windows = Jimfs.newFileSystem(Configuration.windows())) {
+            Path file = windows.getPath("C:", "hydro", "key-1.json");
+            DurableFiles.createSecret(file, new byte[] {1});
+            DurableFiles.writeSecret(file, new byte[] {2});
+            assertThat(Files.readAllBytes(file)).containsExactly(2);
         }
     }
 

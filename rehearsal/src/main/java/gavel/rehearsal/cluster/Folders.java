@@ -21,8 +21,10 @@ public final class Folders {
         for (Path path : walk(from).stream().skip(1).toList()) {
             Path copy = Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
             // Keys that were copied to a host must outlast a power cut there.
-            DurableFiles.sync(copy);
-            DurableFiles.sync(DurableFiles.parent(copy));
+            if (!Files.isDirectory(copy)) {
+                DurableFiles.sync(copy);
+            }
+            DurableFiles.syncFolder(DurableFiles.parent(copy));
         }
     }
 
