@@ -1,5 +1,7 @@
 package gavel.rehearsal;
 
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.client.Reader;
@@ -98,8 +100,8 @@ public final class Demo {
     private String place(Listing listing, Traders traders, Bid bid) {
         Sealer.Bidder bidder = traders.bidder(bid.account());
         Bidding bidding = observer.client().bidding(listing.id(cluster), listing.closeNs(), bidder.shard());
-        Sealer.Draft draft = new Sealer.Draft(bidder, bid.lot(), new Money(bid.cents()), DEPOSIT, Optional.empty());
-        Entries sealed = bidding.sealer().bids(List.of(draft), new SecureRandom());
+        Sealer.Value value = Sealer.Value.bid(bidder, bid.lot(), Line.FIRST, Revision.at(Times.nowNs()), Entries.NO_MARK, new Money(bid.cents()), DEPOSIT);
+        Entries sealed = bidding.sealer().seal(List.of(value), new SecureRandom());
         String body = HexFormat.of().formatHex(sealed.ciphertext(0).body(), 0, 6);
         return switch (await(bidding.send(sealed).getFirst())) {
             case Fate.Acknowledged _ ->

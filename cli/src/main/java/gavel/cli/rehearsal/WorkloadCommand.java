@@ -90,7 +90,7 @@ public final class WorkloadCommand extends Action {
     @Option(
             names = "--amend",
             paramLabel = "PERCENT",
-            description = "Make this share of the rows withdraw or replace a bid.")
+            description = "Make this share of the rows re-price, repeat or withdraw a bid.")
     private double amendPercent;
 
     @Option(

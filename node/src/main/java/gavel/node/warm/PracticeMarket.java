@@ -1,5 +1,8 @@
 package gavel.node.warm;
 
+import java.util.ArrayList;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -35,7 +38,8 @@ import java.util.stream.Stream;
 
 /**
  * The exchange and the traders of the practice auctions. The JVM throws compiled code away when it takes a branch for
- * the first time, so they do a little of all that a real day has: bursts, ties, resends, forgeries and late bids.
+ * the first time, so they do a little of all that a real day has: bursts, ties, changes, withdrawals, resends,
+ * forgeries and late bids.
  */
 final class PracticeMarket implements AutoCloseable {
     /** Code that runs once for each account or lot at a close is compiled only after some thousands of them. */
@@ -82,6 +86,7 @@ final class PracticeMarket implements AutoCloseable {
     private final Queue<Client> newcomers = new ArrayDeque<>();
     private final AtomicInteger unanswered = new AtomicInteger();
     private final AtomicInteger acknowledged = new AtomicInteger();
+    private long lines;
 
     /** {@code giveWay} runs often, and throws if the practice must stop. */
     PracticeMarket(Cluster cluster, SigningKey exchangeKey, Runnable giveWay) {
@@ -230,17 +235,38 @@ final class PracticeMarket implements AutoCloseable {
     }
 
     private Entries seal(Digest auction, int lots, List<Sealer.Bidder> from) {
-        List<Sealer.Draft> drafts = Stream.generate(() -> new Sealer.Draft(
-                        anyOf(from),
-                        dice.nextInt(oneIn(4) ? FEW_LOTS / 10 : lots),
-                        new Money(10L * dice.nextInt(DEPOSIT_CENTS / 10 + 3)),
-                        new Money(DEPOSIT_CENTS),
-                        Optional.empty()))
-                .limit(SEALED_TOGETHER)
-                .toList();
-        byte[] bytes = new Sealer(cluster, auction).bids(drafts, secure).bytes().clone();
-        bytes[dice.nextInt(SEALED_TOGETHER) * Entries.SIZE + (oneIn(2) ? Entries.SIGNATURE_AT : Entries.BODY_AT)] ^= 1;
+        List<Sealer.Value> values = new ArrayList<>();
+        while (values.size() < SEALED_TOGETHER) {
+            values.add(values.isEmpty() || !oneIn(8) ? newBid(lots, anyOf(from)) : change(anyOf(values)));
+        }
+        byte[] bytes = new Sealer(cluster, auction).seal(values, secure).bytes().clone();
+        int forged = dice.nextInt(SEALED_TOGETHER);
+        boolean inBody = values.get(forged).amount().isPresent() && oneIn(2);
+        bytes[forged * Entries.SIZE + (inBody ? Entries.BODY_AT : Entries.SIGNATURE_AT)] ^= 1;
         return new Entries(bytes);
+    }
+
+    private Sealer.Value newBid(int lots, Sealer.Bidder bidder) {
+        return Sealer.Value.bid(
+                bidder,
+                dice.nextInt(oneIn(4) ? FEW_LOTS / 10 : lots),
+                Line.numbered(++lines),
+                Revision.at(Times.nowNs()),
+                Entries.NO_MARK,
+                price(),
+                new Money(DEPOSIT_CENTS));
+    }
+
+    /** A withdrawal, the same value again or a new price. Its revision may be below the old one's, or equal to it. */
+    private Sealer.Value change(Sealer.Value old) {
+        Revision revision = new Revision(old.revision().value() + dice.nextInt(-1, 4));
+        Optional<Money> amount = oneIn(3) ? Optional.empty() : oneIn(2) ? old.amount() : Optional.of(price());
+        Money deposit = new Money(amount.isPresent() ? DEPOSIT_CENTS : 0);
+        return new Sealer.Value(old.bidder(), old.lot(), old.line(), revision, old.mark(), amount, deposit);
+    }
+
+    private Money price() {
+        return new Money(10L * dice.nextInt(DEPOSIT_CENTS / 10 + 3));
     }
 
     private void send(Digest auction, Bidding bidding, Entries entries) {

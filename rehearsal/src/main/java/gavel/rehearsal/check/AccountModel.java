@@ -3,83 +3,66 @@ package gavel.rehearsal.check;
 import gavel.rehearsal.record.RevealedRow.Status;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.BidRow.Flaw;
-import gavel.rehearsal.workload.BidRow.Kind;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** The rules for one account's revealed rows, as plainly as they can be put. It knows amounts from the workload. */
 final class AccountModel {
+    /** Each line's well-signed rows, from the highest revision down. */
+    private final Map<BidRow.LineId, List<Traced>> lines;
+
     private final Map<Integer, Status> statuses = new HashMap<>();
-
-    /** By original row: the latest row that has been let in, which may be the original itself. */
-    private final Map<Integer, BidRow> standing = new HashMap<>();
-
-    /** By original row: the earliest well-signed bid, be it the original or a replacement. */
-    private final Map<Integer, Integer> earliestBid = new HashMap<>();
-
-    /** By row: its deposit, or the least of those of the higher revisions that rank after it. */
-    private final Map<Integer, Long> taken = new HashMap<>();
-
     private long left;
 
-    AccountModel(long funds, List<BidRow> inOrder) {
+    AccountModel(long funds, List<Traced> inOrder) {
         left = funds;
-        inOrder.stream()
-                .filter(bid -> bid.flaw() != Flaw.BAD_SIGNATURE && bid.kind() != Kind.WITHDRAW)
-                .forEach(bid -> earliestBid.merge(bid.original(), bid.row(), Math::min));
-        Map<Integer, List<BidRow>> later = new HashMap<>();
-        for (BidRow bid : inOrder.reversed()) {
-            if (bid.flaw() != Flaw.BAD_SIGNATURE) {
-                List<BidRow> family = later.computeIfAbsent(bid.original(), _ -> new ArrayList<>());
-                family.add(bid);
-                taken.put(
-                        bid.row(),
-                        family.stream()
-                                .filter(other -> other.row() >= bid.row())
-                                .mapToLong(BidRow::deposit)
-                                .min()
-                                .orElseThrow());
-            }
-        }
-        inOrder.forEach(bid -> statuses.put(bid.row(), judge(bid)));
+        lines = inOrder.stream()
+                .filter(traced -> traced.bid().flaw() != Flaw.BAD_SIGNATURE)
+                .sorted(Comparator.comparingInt(traced -> -traced.bid().row()))
+                .collect(Collectors.groupingBy(traced -> traced.bid().lineId()));
+        inOrder.forEach(traced -> statuses.put(traced.bid().row(), judge(traced.bid())));
     }
 
     /** {@code LOST} for any bid that competes for its lot. */
     Status status(BidRow bid) {
-        if (bid.flaw() != Flaw.BAD_SIGNATURE && isOverridden(bid)) {
-            return bid.kind() == Kind.WITHDRAW ? Status.VOID : Status.WITHDRAWN;
-        }
         return Objects.requireNonNull(statuses.get(bid.row()));
     }
 
-    private long taken(BidRow bid) {
-        return Objects.requireNonNull(taken.get(bid.row()));
+    /** Where a bid that competes ranks in a tie: with the earliest row since its amount or deposit last changed. */
+    String tieOrder(BidRow bid) {
+        return line(bid).stream()
+                .takeWhile(below -> below.bid().ordinary()
+                        && below.bid().amount() == bid.amount()
+                        && below.bid().deposit() == bid.deposit())
+                .min(Traced.IN_ORDER)
+                .orElseThrow()
+                .revealed()
+                .order();
     }
 
-    private boolean isOverridden(BidRow bid) {
-        return standing.getOrDefault(bid.original(), bid).row() > bid.row();
+    private List<Traced> line(BidRow bid) {
+        return Objects.requireNonNull(lines.get(bid.lineId()));
     }
 
     private Status judge(BidRow bid) {
         if (bid.flaw() == Flaw.BAD_SIGNATURE) {
             return Status.BAD_SIGNATURE;
         }
-        if (isOverridden(bid)) {
-            return Status.VOID;
+        boolean stands = line(bid).getFirst().bid().equals(bid);
+        if (bid.withdraws()) {
+            return stands ? Status.APPLIED : Status.VOID;
         }
-        BidRow old = standing.get(bid.original());
-        long available = left + (old == null ? 0 : taken(old));
-        if (taken(bid) > available) {
+        if (!stands) {
+            return Status.WITHDRAWN;
+        }
+        if (bid.deposit() > left) {
             return Status.UNFUNDED;
         }
-        left = available - taken(bid);
-        standing.put(bid.original(), bid);
-        if (bid.kind() == Kind.WITHDRAW) {
-            return earliestBid.getOrDefault(bid.original(), bid.row()) < bid.row() ? Status.APPLIED : Status.VOID;
-        }
+        left -= bid.deposit();
         if (!bid.ordinary()) {
             return Status.UNOPENABLE;
         }

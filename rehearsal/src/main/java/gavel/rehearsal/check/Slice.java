@@ -1,5 +1,7 @@
 package gavel.rehearsal.check;
 
+import java.util.HashMap;
+import java.util.Map;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.LotRow;
@@ -35,17 +37,31 @@ public record Slice(Workload workload, BitSet accounts, List<BidRow> bids) {
         return workload.lots().get(bid.lot());
     }
 
-    /** The accounts whose well-signed rows together ask for more than their funds. */
+    /** The accounts whose well-signed rows can together ask for more than their funds. */
     BitSet overdrawn() {
         BitSet overdrawn = new BitSet();
-        long[] deposits = new long[workload.accounts().size()];
+        long[] needs = mostNeeded();
+        accounts.stream()
+                .filter(account ->
+                        needs[account] > workload.accounts().get(account).funds())
+                .forEach(overdrawn::set);
+        return overdrawn;
+    }
+
+    /** For each account, the sum of the largest well-signed deposit of each of its lines. */
+    long[] mostNeeded() {
+        long[] needs = new long[workload.accounts().size()];
+        Map<BidRow.LineId, Long> largest = new HashMap<>();
         for (BidRow bid : bids) {
-            if (bid.flaw() != BidRow.Flaw.BAD_SIGNATURE && !overdrawn.get(bid.account())) {
-                deposits[bid.account()] += bid.deposit();
-                overdrawn.set(
-                        bid.account(), deposits[bid.account()] > account(bid).funds());
+            // Once past the funds the sum stops, so that it cannot overflow.
+            if (bid.flaw() != BidRow.Flaw.BAD_SIGNATURE
+                    && needs[bid.account()] <= account(bid).funds()) {
+                needs[bid.account()] += Math.max(0, bid.deposit() - largest.getOrDefault(bid.lineId(), 0L));
+                if (bid.line() != BidRow.OWN_LINE) {
+                    largest.merge(bid.lineId(), bid.deposit(), Math::max);
+                }
             }
         }
-        return overdrawn;
+        return needs;
     }
 }

@@ -12,7 +12,6 @@ import gavel.rehearsal.record.RevealedRow.Status;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.BidRow.Flaw;
-import gavel.rehearsal.workload.BidRow.Kind;
 import gavel.rehearsal.workload.LotRow;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -157,7 +156,7 @@ public final class SliceCheck {
         RevealedRow revealed = traced.revealed();
         boolean mustOpen = Set.of(Status.WON, Status.LOST, Status.OVER_DEPOSIT).contains(revealed.status());
         // A copy must never open: it would give away the amount of the bid that it was taken from.
-        boolean mayOpen = bid.kind() != Kind.WITHDRAW && bid.flaw() != Flaw.COPIED && bid.flaw() != Flaw.UNOPENABLE;
+        boolean mayOpen = !bid.withdraws() && bid.flaw() != Flaw.COPIED && bid.flaw() != Flaw.UNOPENABLE;
         boolean amountRight =
                 revealed.amount() == RevealedRow.UNOPENED ? !mustOpen : mayOpen && revealed.amount() == bid.amount();
         if (!amountRight
@@ -208,10 +207,10 @@ public final class SliceCheck {
     private void checkStatuses(List<Traced> ofOneAccount) {
         AccountRow account = slice.account(ofOneAccount.getFirst().bid());
         AccountModel model = new AccountModel(
-                account.funds(), ofOneAccount.stream().map(Traced::bid).toList());
+                account.funds(), ofOneAccount);
         for (Traced traced : ofOneAccount) {
             Status expected = model.status(traced.bid());
-            if (expected == Status.LOST && compete(traced)) {
+            if (expected == Status.LOST && compete(traced, model.tieOrder(traced.bid()))) {
                 expected = Status.WON;
                 charges[traced.bid().account()] += traced.bid().amount();
             }
@@ -225,7 +224,7 @@ public final class SliceCheck {
     }
 
     /** Enters a valid bid for its lot, and says whether the result names it. The merge judges whether it should. */
-    private boolean compete(Traced traced) {
+    private boolean compete(Traced traced, String tieOrder) {
         BidRow bid = traced.bid();
         LotRow lot = slice.lot(bid);
         Optional<Sale> sale = results.sale(lot.name());
@@ -238,8 +237,7 @@ public final class SliceCheck {
                             lot.name(),
                             bid.row(),
                             bid.amount(),
-                            traced.revealed().order(),
-                            named),
+                            tieOrder, named),
                     Contender::better);
         }
         return named;
@@ -273,18 +271,22 @@ public final class SliceCheck {
         });
     }
 
-    /** While the lots are sealed, an account holds at least what has a receipt and at most what it sent. */
+    /** While the lots are sealed, a line holds the deposit of its last row with a receipt, or of a later one. */
     private void boundHolds(long[] least, long[] most) {
-        BitSet overdrawn = slice.overdrawn();
-        BitSet amended = new BitSet();
-        slice.bids().forEach(bid -> amended.set(bid.target()));
+        Map<BidRow.LineId, Long> leastOfLine = new HashMap<>();
         for (int i = 0; i < slice.bids().size(); i++) {
             BidRow bid = slice.bids().get(i);
-            if (bid.flaw() != Flaw.BAD_SIGNATURE) {
-                most[bid.account()] = Math.min(slice.account(bid).funds(), most[bid.account()] + bid.deposit());
-                boolean certain = !overdrawn.get(bid.account()) && !amended.get(bid.row()) && bid.kind() == Kind.BID;
-                least[bid.account()] += certain && record.history().get(i).acknowledged() ? bid.deposit() : 0;
+            if (record.history().get(i).acknowledged()) {
+                leastOfLine.put(bid.lineId(), bid.deposit());
+            } else if (bid.flaw() != Flaw.BAD_SIGNATURE) {
+                leastOfLine.computeIfPresent(bid.lineId(), (_, held) -> Math.min(held, bid.deposit()));
             }
         }
+        BitSet overdrawn = slice.overdrawn();
+        leastOfLine.forEach((line, held) -> least[line.account()] += overdrawn.get(line.account()) ? 0 : held);
+        long[] needs = slice.mostNeeded();
+        slice.accounts().stream()
+                .forEach(account -> most[account] = Math.min(
+                        needs[account], slice.workload().accounts().get(account).funds()));
     }
 }

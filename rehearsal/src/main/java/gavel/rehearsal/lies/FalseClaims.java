@@ -27,15 +27,15 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
- * Claims what it never acked. It asks owners to record every batch, hands a recovering peer any claims and any clock,
- * and offers a batch of format version 1 with a forged certificate inside.
+ * Claims what it never acked. It asks owners to record every batch, and hands a recovering peer any claims and any
+ * clock.
  */
 final class FalseClaims implements Deceit {
-    private static final Domain SIGNED_V1 = new Domain("batch-signature");
+    
 
     private final Forger forger;
     private final Map<Digest, VoteCounter> counters = new HashMap<>();
-    private final Map<BatchId, BatchV1> forged = new HashMap<>();
+    
 
     FalseClaims(Forger forger) {
         this.forger = forger;
@@ -44,10 +44,7 @@ final class FalseClaims implements Deceit {
     @Override
     public void hear(Peer from, Message message) {
         if (from.shard() == forger.peer().shard() && message instanceof LaneMessage.Tick tick) {
-            if (counters.putIfAbsent(tick.auction(), new VoteCounter(forger)) == null) {
-                offerForgery(tick.auction());
-            }
-            Objects.requireNonNull(counters.get(tick.auction()))
+            counters.computeIfAbsent(tick.auction(), _ -> new VoteCounter(forger))
                     .count(tick, lane -> forger.cluster().has(lane.owner()))
                     .forEach(certificate -> claim(tick.auction(), certificate));
         }
@@ -55,15 +52,12 @@ final class FalseClaims implements Deceit {
 
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
-        if (message instanceof LaneMessage.Batches(var auction, var asked, var _) && forged.containsKey(asked)) {
-            onward.accept(to, new LaneMessage.Batches(auction, asked, List.of(forged.get(asked))));
-        } else {
+        
             onward.accept(
                     to,
                     message instanceof RecoveryMessage.Tell
                             ? (Message) Records.rewrite(message, Inheritance.Memory.class, this::falsify)
                             : message);
-        }
     }
 
     private void claim(Digest auction, BatchCertificate certificate) {
@@ -91,16 +85,4 @@ final class FalseClaims implements Deceit {
         return new Inheritance.Memory(memory.certificates(), claims, memory.promises(), Long.MAX_VALUE);
     }
 
-    private void offerForgery(Digest auction) {
-        LaneId lane = new LaneId(forger.peer().validator(), 1 << 30);
-        int shard = forger.peer().shard();
-        Digest root = Entries.NONE.tree().root();
-        ReceiptHeader first = new ReceiptHeader(auction, shard, lane, 1, 0, 0, root, ReceiptHeader.Link.NONE);
-        CertifiedHeader certified = new CertifiedHeader(first, Certificate.of(List.of(forger.vote(first.digest()))));
-        ReceiptHeader second = new ReceiptHeader(auction, shard, lane, 2, 0, 0, root, certified.link(forger.cluster()));
-        BatchV1 batch = new BatchV1(
-                second, Optional.of(certified), Entries.NONE, forger.identity().sign(SIGNED_V1.hash(second.digest())));
-        forged.put(batch.id(), batch);
-        forger.broadcast(new LaneMessage.AskVotes(auction, List.of(batch.promise())));
-    }
 }

@@ -22,7 +22,7 @@ public enum Lie {
     GARBLE(Garbling::new),
     /** Grows forks in a lane, and shows each batch, vote and certificate to some only. */
     FORK(Forking::new),
-    /** Asks owners for needless records, misleads peers that recover, and forges a certificate of format version 1. */
+    /** Asks owners for needless records, and misleads peers that recover. */
     FALSE_CLAIMS(FalseClaims::new),
     /** Proposes cuts that leave out or backdate what they can, and attests any. */
     FALSE_CUTS(FalseCuts::new),

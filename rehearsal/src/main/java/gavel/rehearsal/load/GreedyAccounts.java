@@ -1,5 +1,8 @@
 package gavel.rehearsal.load;
 
+import gavel.client.Times;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Network;
@@ -88,6 +91,7 @@ public final class GreedyAccounts implements AutoCloseable {
         private final SecureRandom random = new SecureRandom();
         private final Queue<Entries> untaken = new ConcurrentLinkedQueue<>();
         private final Semaphore requests = new Semaphore(REQUESTS_IN_FLIGHT);
+        private long lines;
 
         Sender(int account, Listing listing) {
             this.row = slice.workload().accounts().get(account);
@@ -115,12 +119,12 @@ public final class GreedyAccounts implements AutoCloseable {
             for (Entries again; entries.size() < count && (again = untaken.poll()) != null; ) {
                 entries.add(again);
             }
-            List<Sealer.Draft> drafts = random.ints(
+            List<Sealer.Value> values = random.ints(
                             count - entries.size(), 0, slice.workload().lots().size())
-                    .mapToObj(lot -> new Sealer.Draft(bidder, lot, new Money(1), Money.ZERO, Optional.empty()))
+                    .mapToObj(lot -> Sealer.Value.bid(bidder, lot, Line.numbered(++lines), Revision.at(Times.nowNs()), Entries.NO_MARK, new Money(1), Money.ZERO))
                     .toList();
-            if (!drafts.isEmpty()) {
-                entries.add(bidding.sealer().bids(drafts, random));
+            if (!values.isEmpty()) {
+                entries.add(bidding.sealer().seal(values, random));
             }
             return Entries.concat(entries);
         }

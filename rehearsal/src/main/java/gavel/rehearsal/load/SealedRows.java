@@ -1,11 +1,16 @@
 package gavel.rehearsal.load;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import gavel.rehearsal.lies.HandSealer;
+import gavel.protocol.bid.Sealer.Value;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Labels;
 import gavel.protocol.bid.Sealer;
@@ -13,7 +18,6 @@ import gavel.protocol.bid.Sealer.Bidder;
 import gavel.protocol.bid.Sealer.Draft;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.BidRow.Flaw;
-import gavel.rehearsal.workload.BidRow.Kind;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -42,13 +46,10 @@ final class SealedRows {
     private final Entries[] entries;
     private final Digest[] slots;
     private final List<CompletableFuture<Void>> runs = new ArrayList<>();
-    private final Set<Digest> copiedSlots = new HashSet<>();
-
-    /** The latest change to each original row. */
-    private final Map<Integer, Change> changes = new HashMap<>();
+    private final Revision[] revisions;
 
     /** {@code sources} has, for each copied row, the row that it copies. */
-    SealedRows(Sealer sealer, Traders traders, List<BidRow> bids, Map<Integer, BidRow> sources) {
+    SealedRows(Sealer sealer, long closeNs, Traders traders, List<BidRow> bids, Map<Integer, BidRow> sources) {
         this.sealer = sealer;
         this.traders = traders;
         this.bids = bids;
@@ -56,6 +57,7 @@ final class SealedRows {
         rows = bids.stream().mapToInt(BidRow::row).toArray();
         entries = new Entries[bids.size()];
         slots = new Digest[bids.size()];
+        revisions = revisions(bids, closeNs);
         ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(),
                 Thread.ofPlatform().name("sealer").daemon().factory());
@@ -64,7 +66,7 @@ final class SealedRows {
             int from = start;
             int to = Math.min(bids.size(), start + RUN);
             previous = CompletableFuture.runAsync(() -> sealAlone(from, to), pool)
-                    .runAfterBoth(previous, () -> sealDependent(from, to));
+                    .runAfterBoth(previous, () -> copyCiphertexts(from, to));
             runs.add(previous);
         }
         pool.shutdown();
@@ -81,11 +83,25 @@ final class SealedRows {
         return slots[position];
     }
 
+    /** A row is dated when it falls due, as a trader's is, and above the earlier rows of its line. */
+    private static Revision[] revisions(List<BidRow> bids, long closeNs) {
+        Map<BidRow.LineId, Revision> latest = new HashMap<>();
+        Revision[] revisions = new Revision[bids.size()];
+        for (int i = 0; i < revisions.length; i++) {
+            BidRow bid = bids.get(i);
+            Revision due = Revision.at(closeNs + TimeUnit.MILLISECONDS.toNanos(bid.atMs()));
+            revisions[i] = bid.line() == BidRow.OWN_LINE
+                    ? due
+                    : latest.merge(bid.lineId(), due, (last, _) -> due.above(last.value()));
+        }
+        return revisions;
+    }
+
     private void sealAlone(int from, int to) {
         SecureRandom random = new SecureRandom();
-        Entries sealed = sealer.bids(
-                bids.subList(from, to).stream()
-                        .map(bid -> draft(bid, Optional.empty()))
+        Entries sealed = sealer.seal(
+                IntStream.range(from, to)
+                        .mapToObj(i -> value(bids.get(i), revisions[i]))
                         .toList(),
                 random);
         for (int i = from; i < to; i++) {
@@ -95,45 +111,26 @@ final class SealedRows {
                     i,
                     switch (bid.flaw()) {
                         case BAD_SIGNATURE -> withBadSignature(entry);
-                        case UNOPENABLE -> withGarbageBody(bid, entry, random);
+                        case UNOPENABLE -> new HandSealer(sealer, bidder(bid), random).unopenable(entry);
                         case NONE, RESEND, COPIED -> entry;
                     });
         }
     }
 
-    /** Redoes the rows that are made from an earlier one, now that every earlier row is final. */
-    private void sealDependent(int from, int to) {
+    /** Redoes the copied rows, now that every earlier row is sealed. */
+    private void copyCiphertexts(int from, int to) {
+        SecureRandom random = new SecureRandom();
         for (int i = from; i < to; i++) {
             BidRow bid = bids.get(i);
             if (bid.flaw() == Flaw.COPIED) {
-                keep(i, copy(bid, entries[i]));
-            } else if (bid.kind() == Kind.REPLACE) {
-                keep(i, sealOne(bid, Optional.of(change(bid))));
-            } else if (bid.kind() == Kind.WITHDRAW) {
-                keep(i, sealer.withdrawal(bidder(bid), bid.lot(), change(bid)));
+                BidRow source = Objects.requireNonNull(sources.get(bid.row()));
+                int position = Arrays.binarySearch(rows, source.row());
+                // If another load host has the original, this one copies a twin of it that is never sent.
+                Entries original =
+                        position >= 0 ? entries[position] : sealer.seal(List.of(value(source, revisions[i])), random);
+                keep(i, new HandSealer(sealer, bidder(bid), random).copying(entries[i], original.ciphertext(0)));
             }
         }
-    }
-
-    private Change change(BidRow bid) {
-        // A row is sealed long before it is sent. Its bid has no other sender, so any date serves that is not late.
-        Change first = Change.first(slots[position(bid.target())]).at(Long.MAX_VALUE);
-        return changes.merge(bid.target(), first, (last, _) -> last.next());
-    }
-
-    private Entries copy(BidRow bid, Entries own) {
-        BidRow source = Objects.requireNonNull(sources.get(bid.row()));
-        int position = position(source.row());
-        // Another load host has the original, so this one copies a twin of it that is never sent.
-        Entries original = position >= 0 ? entries[position] : sealOne(source, Optional.empty());
-        byte[] bytes = own.bytes().clone();
-        System.arraycopy(original.bytes(), Entries.U_AT, bytes, Entries.U_AT, Entries.SIGNATURE_AT - Entries.U_AT);
-        copiedSlots.add(slot(source, original));
-        if (!copiedSlots.add(slot(bid, new Entries(bytes)))) {
-            // Under the same header a copy is a resend. Naming a slot that does not exist makes it a bid of its own.
-            ByteBuffer.wrap(bytes).putInt(Entries.REPLACES_AT, bid.row());
-        }
-        return sealer.sign(bytes, List.of(bidder(bid)));
     }
 
     private static Entries withBadSignature(Entries entry) {
@@ -143,44 +140,23 @@ final class SealedRows {
         return new Entries(bytes);
     }
 
-    private Entries withGarbageBody(BidRow bid, Entries entry, SecureRandom random) {
-        ByteBuffer bytes = ByteBuffer.wrap(entry.bytes().clone());
-        byte[] garbage = new byte[Amounts.SIZE];
-        random.nextBytes(garbage);
-        Ciphertext sealed = Tdh2.seal(
-                        sealer.cluster().key(),
-                        List.of(garbage),
-                        (_, u, body) -> {
-                            bytes.put(Entries.U_AT, u.bytes()).put(Entries.BODY_AT, body);
-                            return Labels.bid(slot(bid, new Entries(bytes.array())));
-                        },
-                        random)
-                .getFirst();
-        return sealer.sign(bytes.put(Entries.PROOF_AT, sealed.proof().bytes()).array(), List.of(bidder(bid)));
-    }
-
-    private Entries sealOne(BidRow bid, Optional<Change> change) {
-        return sealer.bids(List.of(draft(bid, change)), new SecureRandom());
-    }
-
-    private Draft draft(BidRow bid, Optional<Change> change) {
-        return new Draft(bidder(bid), bid.lot(), new Money(bid.amount()), new Money(bid.deposit()), change);
+    private Value value(BidRow bid, Revision revision) {
+        return new Value(
+                bidder(bid),
+                bid.lot(),
+                new Line(0, bid.lineId().number()),
+                revision,
+                Entries.NO_MARK,
+                bid.withdraws() ? Optional.empty() : Optional.of(new Money(bid.amount())),
+                new Money(bid.deposit()));
     }
 
     private void keep(int position, Entries entry) {
         entries[position] = entry;
-        slots[position] = slot(bids.get(position), entry);
-    }
-
-    private Digest slot(BidRow bid, Entries entry) {
-        return entry.slot(sealer.auction(), bidder(bid).shard(), 0);
+        slots[position] = entry.slot(sealer.auction(), bidder(bids.get(position)).shard(), 0);
     }
 
     private Bidder bidder(BidRow bid) {
         return traders.bidder(bid.account());
-    }
-
-    private int position(int row) {
-        return Arrays.binarySearch(rows, row);
     }
 }

@@ -1,5 +1,8 @@
 package gavel.rehearsal.load;
 
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import gavel.crypto.group.Group;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -24,14 +27,13 @@ public final class SealingRate {
         Group.warmUp();
         Sealer sealer = new Sealer(cluster, Digest.ZERO);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(new SecureRandom()), 0);
-        List<Sealer.Draft> drafts =
-                Collections.nCopies(128, new Sealer.Draft(bidder, 0, Money.ZERO, Money.ZERO, Optional.empty()));
-        sealFor(WARM_UP, sealer, drafts);
+        List<Sealer.Value> values = Collections.nCopies(128, Sealer.Value.bid(bidder, 0, Line.FIRST, Revision.at(0), Entries.NO_MARK, Money.ZERO, Money.ZERO));
+        sealFor(WARM_UP, sealer, values);
         long startNs = System.nanoTime();
-        return sealFor(MEASURE, sealer, drafts) * 1e9 / (System.nanoTime() - startNs);
+        return sealFor(MEASURE, sealer, values) * 1e9 / (System.nanoTime() - startNs);
     }
 
-    private static long sealFor(Duration time, Sealer sealer, List<Sealer.Draft> drafts) {
+    private static long sealFor(Duration time, Sealer sealer, List<Sealer.Value> values) {
         long endNs = System.nanoTime() + time.toNanos();
         return IntStream.range(0, Runtime.getRuntime().availableProcessors())
                 .parallel()
@@ -39,7 +41,7 @@ public final class SealingRate {
                     SecureRandom random = new SecureRandom();
                     long sealed = 0;
                     do {
-                        sealed += sealer.bids(drafts, random).count();
+                        sealed += sealer.seal(values, random).count();
                     } while (System.nanoTime() - endNs < 0);
                     return sealed;
                 })

@@ -36,7 +36,7 @@ final class Slicer {
                     sources.put(bid.row(), latestOrdinary[0]);
                 }
             }
-            if (bid.ordinary() && bid.kind() != BidRow.Kind.WITHDRAW) {
+            if (bid.ordinary() && !bid.withdraws()) {
                 latestOrdinary[0] = bid;
             }
         });

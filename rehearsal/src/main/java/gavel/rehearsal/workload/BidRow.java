@@ -1,21 +1,20 @@
 package gavel.rehearsal.workload;
 
 /**
- * A line of {@code bids.csv}.
+ * A row of {@code bids.csv}.
  *
  * @param row counted from 1
  * @param account a position in {@link Workload#accounts()}
  * @param lot a position in {@link Workload#lots()}
- * @param target the original row of the bid that this one replaces or withdraws, or 0. Later rows are higher revisions.
+ * @param amount cents, or {@link #WITHDRAWN}
+ * @param line a number from 1, or {@link #OWN_LINE}
  */
-public record BidRow(
-        int row, int atMs, int account, int lot, long amount, long deposit, Flaw flaw, Kind kind, int target) {
+public record BidRow(int row, int atMs, int account, int lot, long amount, long deposit, Flaw flaw, long line) {
+    /** The amount of a withdrawal. */
+    public static final long WITHDRAWN = -1;
 
-    public enum Kind {
-        BID,
-        REPLACE,
-        WITHDRAW
-    }
+    /** The line of a row that names none. */
+    public static final long OWN_LINE = 0;
 
     public enum Flaw {
         NONE,
@@ -25,14 +24,21 @@ public record BidRow(
         UNOPENABLE
     }
 
+    /** What the rows of one bid have in common. Of those, a later row has a higher revision. */
+    public record LineId(int account, int lot, long number) {}
+
+    /** A row that names no line gets a negative number, which no file can name. */
+    public LineId lineId() {
+        return new LineId(account, lot, line == OWN_LINE ? -row : line);
+    }
+
+    public boolean withdraws() {
+        return amount == WITHDRAWN;
+    }
+
     /** Whether the client seals and signs it as any bidder would. */
     public boolean ordinary() {
         return flaw == Flaw.NONE || flaw == Flaw.RESEND;
-    }
-
-    /** The row that first placed this bid. */
-    public int original() {
-        return kind == Kind.BID ? row : target;
     }
 
     public long atUs() {

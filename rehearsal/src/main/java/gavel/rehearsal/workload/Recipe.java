@@ -8,7 +8,7 @@ package gavel.rehearsal.workload;
  * @param steady whether the bids come at one rate instead of rushing to the close
  * @param burst extra good bids that one account sends in one instant, 5 s before the close
  * @param flood extra forged bids a second from that account, through the last 10 s
- * @param amendPercent the percentage of rows that replace or withdraw an earlier one
+ * @param amendPercent the percentage of rows that re-price, repeat or withdraw their account's latest bid
  * @param unopenablePercent the percentage of bids made unopenable, on top of the few that every day has
  */
 public record Recipe(

@@ -1,7 +1,6 @@
 package gavel.rehearsal.workload;
 
 import gavel.rehearsal.workload.BidRow.Flaw;
-import gavel.rehearsal.workload.BidRow.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -70,7 +69,9 @@ public final class StandardDay implements Workload.Bids {
 
     private List<AccountRow> accountRows(RandomGenerator random) {
         long[] deposits = new long[recipe.accounts() + (recipe.noisy() ? 1 : 0)];
-        forEach(bid -> deposits[bid.account()] += bid.deposit());
+        // A change needs no funds of its own, since it asks for the deposit of the row that opened its line.
+        forEach(bid -> deposits[bid.account()] +=
+                bid.line() == BidRow.OWN_LINE || bid.line() == bid.row() ? bid.deposit() : 0);
         List<AccountRow> rows = new ArrayList<>();
         for (int account = 0; account < deposits.length; account++) {
             boolean noisy = account == recipe.accounts();
@@ -137,32 +138,44 @@ public final class StandardDay implements Workload.Bids {
                     ? 0
                     : (atMs + 1L) * recipe.flood() / 1000 - (long) atMs * recipe.flood() / 1000;
             for (int i = 0; i < good + forged; i++) {
-                bid(atMs, recipe.accounts(), lots.draw(random), i < good ? Flaw.NONE : Flaw.BAD_SIGNATURE, 0);
+                bid(atMs, recipe.accounts(), lots.draw(random), i < good ? Flaw.NONE : Flaw.BAD_SIGNATURE);
             }
         }
 
         private void anyRow(int atMs, int account) {
             BidRow earlier = latestOfAccount[account];
             if (earlier == null || random.nextDouble(100) >= recipe.amendPercent()) {
-                bid(atMs, account, lots.draw(random), flaw(), 0);
-            } else if (random.nextBoolean()) {
-                bid(atMs, account, earlier.lot(), Flaw.NONE, earlier.original());
-            } else {
-                each.accept(new BidRow(
-                        ++rows, atMs, account, earlier.lot(), 0, 0, Flaw.NONE, Kind.WITHDRAW, earlier.original()));
-                latestOfAccount[account] = null;
+                bid(atMs, account, lots.draw(random), flaw());
+                return;
             }
+            long amount = switch (random.nextInt(4)) {
+                case 0 -> BidRow.WITHDRAWN;
+                case 1 -> earlier.amount();
+                default -> amount(earlier.lot());
+            };
+            add(atMs, account, earlier.lot(), amount, Flaw.NONE, earlier.line());
         }
 
-        private void bid(int atMs, int account, int lot, Flaw flaw, int replaces) {
-            long deposit = 2 * usualPrices[lot];
-            long amount = random.nextDouble() < INVALID_SHARE ? deposit + random.nextInt(1, 10_000) : price(lot);
-            Kind kind = replaces == 0 ? Kind.BID : Kind.REPLACE;
-            BidRow bid = new BidRow(++rows, atMs, account, lot, amount, deposit, flaw, kind, replaces);
+        /** On a day with changes, a line has the number of the row that opens it. */
+        private void bid(int atMs, int account, int lot, Flaw flaw) {
+            add(atMs, account, lot, amount(lot), flaw, recipe.amendPercent() > 0 ? rows + 1 : BidRow.OWN_LINE);
+        }
+
+        private void add(int atMs, int account, int lot, long amount, Flaw flaw, long line) {
+            long deposit = amount == BidRow.WITHDRAWN ? 0 : deposit(lot);
+            BidRow bid = new BidRow(++rows, atMs, account, lot, amount, deposit, flaw, line);
             if (bid.ordinary()) {
                 latestOfAccount[account] = bid;
             }
             each.accept(bid);
+        }
+
+        private long deposit(int lot) {
+            return 2 * usualPrices[lot];
+        }
+
+        private long amount(int lot) {
+            return random.nextDouble() < INVALID_SHARE ? deposit(lot) + random.nextInt(1, 10_000) : price(lot);
         }
 
         private long price(int lot) {

@@ -1,12 +1,12 @@
 package gavel.rehearsal.workload;
 
+import java.util.concurrent.atomic.LongAdder;
 import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.files.Words;
 import gavel.rehearsal.workload.BidRow.Flaw;
-import gavel.rehearsal.workload.BidRow.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
     private static final List<String> LOT_COLUMNS = List.of("lot", "reserve");
     private static final List<String> ACCOUNT_COLUMNS = List.of("account", "funds", "greedy_bids", "greedy_from_ms");
     private static final List<String> BID_COLUMNS =
-            List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "replaces", "withdraws");
+            List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line");
     private static final Words<Flaw> FLAWS = new Words<>(Flaw.class);
 
     /** The rows in order, the same each time they are asked for. */
@@ -89,22 +89,14 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
 
     /** Streams every bid, so that any error shows before a cluster is started, and counts them. */
     public long check() {
-        IntStream.Builder accountOfRow = IntStream.builder().add(-1);
-        List<BidRow> amendments = bids.where(bid -> {
+        LongAdder rows = new LongAdder();
+        bids.forEach(bid -> {
             if (accounts.get(bid.account()).isGreedy()) {
                 throw new IllegalArgumentException("a greedy account can have no rows");
             }
-            accountOfRow.add(bid.kind() == Kind.WITHDRAW ? -1 : bid.account());
-            return bid.kind() != Kind.BID;
+            rows.increment();
         });
-        int[] owners = accountOfRow.build().toArray();
-        for (BidRow bid : amendments) {
-            if (owners[bid.target()] != bid.account()) {
-                throw new IllegalArgumentException(
-                        "bids.csv: row " + bid.row() + " must name a bid of its own account");
-            }
-        }
-        return owners.length - 1L;
+        return rows.sum();
     }
 
     public void write(Path dir) throws IOException {
@@ -114,11 +106,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                     bid.atMs(),
                     accounts.get(bid.account()).name(),
                     lots.get(bid.lot()).name(),
-                    bid.amount(),
-                    bid.deposit(),
-                    bid.flaw(),
-                    bid.kind() == Kind.REPLACE ? bid.target() : null,
-                    bid.kind() == Kind.WITHDRAW ? bid.target() : null));
+                    bid.withdraws() ? null : bid.amount(), bid.deposit(), bid.flaw(), bid.line() == BidRow.OWN_LINE ? null : bid.line()));
         }
     }
 
@@ -163,8 +151,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         private int lastAtMs = Integer.MIN_VALUE;
         private boolean seenOrdinary;
 
-        /** For each row that changes a bid, the row that placed it. */
-        private final Map<Integer, Integer> originals = new HashMap<>();
+        
 
         BidParser(Map<String, Integer> accounts, Map<String, Integer> lots, Consumer<BidRow> each) {
             this.accounts = accounts;
@@ -174,44 +161,37 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
 
         @Override
         public void accept(CsvReader.Row row) {
-            long replaces = earlierRow(row, "replaces");
-            long withdraws = earlierRow(row, "withdraws");
-            if (replaces != 0 && withdraws != 0) {
-                throw new IllegalArgumentException("a row cannot both replace and withdraw");
+            for (String retired : List.of("replaces", "withdraws")) {
+                if (!row.text(retired).isEmpty()) {
+                    throw row.wrong(retired, "empty. Give the rows of one bid the same number in a column named line");
+                }
             }
-            int named = (int) (replaces + withdraws);
+            boolean hasLine = !row.text("line").isEmpty();
+            if (hasLine && row.whole("line") < 1) {
+                throw row.wrong("line", "a number from 1");
+            }
+            boolean withdraws = hasLine && row.text("amount").isEmpty();
             BidRow bid = new BidRow(
                     row.number(),
                     millis(row, "at_ms"),
                     find(row, "account", accounts),
                     find(row, "lot", lots),
-                    withdraws != 0 ? 0 : row.cents("amount"),
-                    withdraws != 0 ? 0 : row.cents("deposit"),
+                    withdraws ? BidRow.WITHDRAWN : row.cents("amount"),
+                    withdraws ? 0 : row.cents("deposit"),
                     row.word("flaw", FLAWS),
-                    replaces != 0 ? Kind.REPLACE : withdraws != 0 ? Kind.WITHDRAW : Kind.BID,
-                    originals.getOrDefault(named, named));
+                    row.wholeOr("line", BidRow.OWN_LINE));
             if (bid.atMs() < lastAtMs) {
                 throw new IllegalArgumentException("rows must be sorted by at_ms");
             }
             if (bid.flaw() == Flaw.COPIED && !seenOrdinary) {
                 throw new IllegalArgumentException("a copied row needs an earlier ordinary row");
             }
-            if (bid.kind() != Kind.BID && !bid.ordinary()) {
-                throw row.wrong("flaw", "empty or resend in a row that replaces or withdraws");
-            }
-            if (bid.kind() != Kind.BID) {
-                originals.put(bid.row(), bid.target());
+            if (withdraws && (bid.flaw() == Flaw.COPIED || bid.flaw() == Flaw.UNOPENABLE)) {
+                throw row.wrong("flaw", "empty, resend or bad_signature in a withdrawal, which has no ciphertext");
             }
             lastAtMs = bid.atMs();
-            seenOrdinary |= bid.ordinary() && bid.kind() != Kind.WITHDRAW;
+            seenOrdinary |= bid.ordinary() && !withdraws;
             each.accept(bid);
-        }
-
-        private static long earlierRow(CsvReader.Row row, String column) {
-            if (!row.text(column).isEmpty() && (row.whole(column) < 1 || row.whole(column) >= row.number())) {
-                throw row.wrong(column, "the number of an earlier row");
-            }
-            return row.wholeOr(column, 0);
         }
 
         private static int find(CsvReader.Row row, String column, Map<String, Integer> index) {

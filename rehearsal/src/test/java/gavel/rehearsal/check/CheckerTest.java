@@ -285,10 +285,73 @@ class CheckerTest {
 
     @Test
     void aWithdrawnBidThatWins() throws IOException {
-        change("bids.csv", "deposit,flaw", "deposit,flaw,withdraws");
-        change("bids.csv", "-1500,bob,east,60,100,", "-1500,ann,east,,,,1");
-        add("revealed.csv", "east,#8,ann,,0,-1490000,g,applied");
+        changeTheWinnersBid(",,", "east,#8,ann,,0,-1490000,g,applied");
         expect(Promise.STATUS, Promise.WINNER, Promise.MONEY);
+    }
+
+    @Test
+    void aForgedWithdrawalOverridesNothing() throws IOException {
+        changeTheWinnersBid(",,bad_signature", "east,#8,ann,,0,-1490000,g,bad_signature");
+        expect();
+    }
+
+    @Test
+    void anUnchangedPriceKeepsItsTie() throws IOException {
+        changeTheWinnersBid("70,100,", "east,#8,ann,70,100,-1490000,g,won");
+        change("revealed.csv", "a,won", "a,withdrawn");
+        change("results.csv", "#1,ann", "#8,ann");
+        expect();
+
+        change("revealed.csv", "g,won", "g,lost");
+        change("revealed.csv", "b,lost", "b,won");
+        change("results.csv", "#8,ann", "#2,bob");
+        change("balances.csv", "ann,930,0,70\nbob,1000,0,0", "ann,1000,0,0\nbob,930,0,70");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void aChangedDepositDoesNot() throws IOException {
+        changeTheWinnersBid("70,101,", "east,#8,ann,70,101,-1490000,g,won");
+        change("revealed.csv", "a,won", "a,withdrawn");
+        change("results.csv", "#1,ann", "#8,ann");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void norDoesAPriceThatWasOutMeanwhile() throws IOException {
+        changeTheWinnersBid("70,100,", "east,#8,ann,70,100,-1490000,g,won");
+        change("bids.csv", "ann,east,99,100,unopenable", "ann,east,,,,1");
+        change("revealed.csv", ",100,-2990000,f,unopenable", ",0,-2990000,f,void");
+        change("revealed.csv", "a,won", "a,withdrawn");
+        change("results.csv", "#1,ann", "#8,ann");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void anOverriddenPriceDoesNotComeBackWhenItsChangeIsUnfunded() throws IOException {
+        changeTheWinnersBid("60,950,", "east,#8,ann,60,950,-1490000,g,unfunded");
+        expect(Promise.STATUS, Promise.WINNER, Promise.MONEY);
+    }
+
+    @Test
+    void onlyAStandingBidTakesADeposit() throws IOException {
+        change("bids.csv", "deposit,flaw", "deposit,flaw,line");
+        change("bids.csv", "cy,west,80,100,", "cy,west,80,100,,1");
+        change("bids.csv", "cy,east,99,100,", "cy,west,85,100,,1");
+        change("revealed.csv", "d,lost", "d,withdrawn");
+        change("revealed.csv", "east,#5,cy,,100", "west,#5,cy,85,100");
+        expect(Promise.STATUS);
+
+        change("revealed.csv", "e,unfunded", "e,lost");
+        expect();
+    }
+
+    /** Makes row 8 a later value of the line of row 1, with this amount, deposit and flaw. */
+    private void changeTheWinnersBid(String value, String revealed) {
+        change("bids.csv", "deposit,flaw", "deposit,flaw,line");
+        change("bids.csv", "ann,east,70,100,", "ann,east,70,100,,1");
+        change("bids.csv", "-1500,bob,east,60,100,", "-1500,ann,east," + value + ",1");
+        add("revealed.csv", revealed);
     }
 
     @Test

@@ -117,7 +117,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in(
                             "core.lane.Voter",
                             "if (next.isEmpty() || !follows(lane, next.get(), below) || replica.spares().hasRivalOf(next.get().id())) { break;",
-                            "if (next.isEmpty() || next.get().v1()) { continue;"),
+                            "if (next.isEmpty()) { continue;"),
             bug(
                             "an aim acked with no certificate as early",
                             REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote",
@@ -260,9 +260,6 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a claim on batch 0", NOTHING_THROWS, 2909, 4094)
                     .on("false_claims.*amnesia")
                     .in("protocol.lane.Claim", "number < 1", "false"),
-            bug("a certificate of version 1 taken on trust", REVEALED_WAS_CERTIFIED_IN_TIME, 8, 17)
-                    .on("false_claims")
-                    .in("core.lane.TickInbox", "&& absorbCarried(stored)", ""),
             bug("a record of an empty batch", LANES_GROW_ONLY_BY_BIDS, 75, 102)
                     .on("false_claims")
                     .in("core.lane.Proposer", "it.header().count() == 0", "false"),

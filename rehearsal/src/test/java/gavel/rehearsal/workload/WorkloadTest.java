@@ -1,5 +1,7 @@
 package gavel.rehearsal.workload;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -119,7 +121,10 @@ class WorkloadTest {
             bids.csv     | at_ms,account,lot,amount,deposit;-1,x,a,1.5,1 | amount must be a whole number
             bids.csv     | at_ms,account,lot,amount,deposit;-1,x,a,1,1;-2,x,a,1,1    | row 2: rows must be sorted
             bids.csv     | at_ms,account,lot,amount,deposit,flaw;-1,x,a,1,1,copied   | needs an earlier ordinary row
-            bids.csv     | at_ms,account,lot,amount,deposit,withdraws;-1,x,a,,,1     | the number of an earlier row
+            bids.csv     | at_ms,account,lot,amount,deposit,withdraws;-1,x,a,,,1     | in a column named line
+            bids.csv     | at_ms,account,lot,amount,deposit,line;-1,x,a,1,1,0        | line must be a number from 1
+            bids.csv     | at_ms,account,lot,amount,deposit,line;-1,x,a,,0,          | amount must be a whole number
+            bids.csv     | at_ms,account,lot,amount,deposit,line,flaw;-1,x,a,,,1,unopenable | which has no ciphertext
             faults.csv   | at_ms,action,validators,value;0,kill,5,       | validators must be from 1 to 4
             faults.csv   | at_ms,action,validators,shards;0,pause,1,2    | shards must be empty, except in a kill or a silence
             faults.csv   | at_ms,action,validators,shards;0,kill,1,-2    | shards must be numbers from 0
@@ -140,17 +145,36 @@ class WorkloadTest {
     }
 
     @Test
-    void everyChangeNamesTheRowThatPlacedItsBid() throws IOException {
+    void rowsAreOneBidOnlyIfTheyShareAnAccountALotAndALine() throws IOException {
         Files.writeString(dir.resolve("day.json"), "{\"validators\":4,\"threshold\":3,\"opens_ms\":-9,\"ends_ms\":9}");
-        Files.writeString(dir.resolve("lots.csv"), "lot,reserve\na,1\n");
-        Files.writeString(dir.resolve("accounts.csv"), "account,funds\nx,1\n");
-        Files.writeString(
-                dir.resolve("bids.csv"),
-                "at_ms,account,lot,amount,deposit,replaces,withdraws\n-4,x,a,1,1,,\n-3,x,a,1,1,1,\n-2,x,a,,,,2\n-1,x,a,,,,1\n");
-        assertThat(Workload.read(dir).check()).isEqualTo(4);
-        assertThat(Workload.read(dir).bids().where(_ -> true))
-                .extracting(BidRow::target)
-                .containsExactly(0, 1, 1, 1);
+        Files.writeString(dir.resolve("lots.csv"), "lot,reserve\na,1\nb,1\n");
+        Files.writeString(dir.resolve("accounts.csv"), "account,funds\nx,1\ny,1\n");
+        Files.writeString(dir.resolve("bids.csv"), """
+                at_ms,account,lot,amount,deposit,line
+                -6,x,a,1,1,
+                -5,x,a,1,1,1
+                -4,x,b,1,1,1
+                -3,y,a,1,1,1
+                -2,x,a,1,1,
+                -1,x,a,,,1
+                """);
+
+        List<BidRow> bids = Workload.read(dir).bids().where(_ -> true);
+
+        assertThat(bids.subList(0, 5)).extracting(BidRow::lineId).doesNotHaveDuplicates();
+        assertThat(bids.getLast().lineId()).isEqualTo(bids.get(1).lineId());
+        assertThat(bids).filteredOn(BidRow::withdraws).containsExactly(bids.getLast());
+    }
+
+    @Test
+    void theAskedShareChangesAnEarlierBid() {
+        List<BidRow> bids = StandardDay.make(new Recipe(0.02, 7, 20_000, false, 0, 0, 20, 0), 21, 14, Scenario.CALM)
+                .bids()
+                .where(_ -> true);
+        Set<BidRow.LineId> seen = new HashSet<>();
+
+        assertThat(share(bids, bid -> !seen.add(bid.lineId()))).isCloseTo(0.20, within(0.01));
+        assertThat(share(bids, BidRow::withdraws)).isCloseTo(0.06, within(0.01));
     }
 
     private static double share(List<BidRow> bids, Predicate<BidRow> which) {
