@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim.cast;
 
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
@@ -11,8 +12,16 @@ import gavel.wire.Digest;
  * @param signed whether its signature verifies under the key in it
  * @param proved whether its ciphertext was sealed for this very slot
  * @param cents what it opens to, or {@link Amounts#UNOPENABLE}
+ * @param revision 0 in a plain bid, or {@link #RETIRED}
  */
-public record Bid(Digest auction, int shard, Entries entry, boolean signed, boolean proved, long cents) {
+public record Bid(Digest auction, int shard, Entries entry, boolean signed, boolean proved, long cents, Line line, long revision) {
+    /** In place of the revision of an affirmation, or of a change with no date. */
+    public static final long RETIRED = -1;
+
+    public boolean isRetired() {
+        return revision == RETIRED;
+    }
+
     public Digest slot() {
         return entry.slot(auction, shard, 0);
     }
@@ -25,7 +34,7 @@ public record Bid(Digest auction, int shard, Entries entry, boolean signed, bool
     public Bid withBrokenSignature() {
         byte[] bytes = entry.bytes().clone();
         bytes[Entries.SIGNATURE_AT + 40]++;
-        return new Bid(auction, shard, new Entries(bytes), false, proved, cents);
+        return new Bid(auction, shard, new Entries(bytes), false, proved, cents, line, revision);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package gavel.rehearsal.sim.check;
 
+import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
+import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
+import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
 import static gavel.rehearsal.sim.check.Invariant.RANKS_FOLLOW_TIME;
@@ -41,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One auction's true story, from the receipts through the cut to the result that the model expects. */
 public final class AuctionWatch {
+    private static final Set<Status> STANDING =
+            Set.of(Status.WON, Status.LOST, Status.OVER_DEPOSIT, Status.UNOPENABLE, Status.UNFUNDED, Status.APPLIED);
+
     private record Acknowledged(Bid bid, Rank rank, long atNs) {}
 
     private final Cluster cluster;
@@ -50,6 +56,7 @@ public final class AuctionWatch {
     private final LaneWatch lanes;
     private final List<AckWatch> acks = new ArrayList<>();
     private final Map<Digest, Bid> byLeaf = new HashMap<>();
+    private final Map<Digest, Bid> signedBySlot = new HashMap<>();
     private final Map<Digest, Long> slotSentAtNs = new HashMap<>();
     private final List<Acknowledged> receipts = new ArrayList<>();
     private final Map<Integer, List<Copy>> cuts = new TreeMap<>();
@@ -70,6 +77,7 @@ public final class AuctionWatch {
             acks.add(new AckWatch(cluster, sale, shard, liars, lanes, agenda));
         }
         sale.bids().forEach(bid -> byLeaf.put(bid.leaf(), bid));
+        sale.bids().stream().filter(Bid::signed).forEach(bid -> signedBySlot.put(bid.slot(), bid));
     }
 
     public Sale sale() {
@@ -108,6 +116,7 @@ public final class AuctionWatch {
     /** A client could now hold a verified receipt. */
     public void acknowledge(Bid bid, Rank rank) {
         Acknowledged receipt = new Acknowledged(bid, rank, agenda.nowNs());
+        RETIRED_FORMS_STAY_OUT.require(!bid.isRetired(), () -> bid + " has a retired form, and a receipt");
         receipts.add(receipt);
         requireInCut(receipt);
     }
@@ -187,7 +196,9 @@ public final class AuctionWatch {
             for (int i = 0; i < batch.entries().count(); i++) {
                 Bid bid = byLeaf.get(batch.entries().leaf(i));
                 REVEALED_WAS_CERTIFIED_IN_TIME.require(bid != null, () -> sale + " has an entry that nobody sent");
-                copies.add(new Copy(Objects.requireNonNull(bid), batch.rank(i)));
+                RETIRED_FORMS_STAY_OUT.require(
+                        !Objects.requireNonNull(bid).isRetired(), () -> bid + " has a retired form, and is in the cut");
+                copies.add(new Copy(bid, batch.rank(i)));
             }
         }
         copies.sort(Comparator.comparing(Copy::rank));
@@ -259,6 +270,7 @@ public final class AuctionWatch {
     private void requireModelled(Result result) {
         if (resultsChecked.add(result)) {
             RESULTS_MATCH_THE_MODEL.require(resultsChecked.size() == 1, () -> sale + " has two results");
+            result.lots().forEach(lot -> lot.winner().ifPresent(won -> requireMayStand(won.slot())));
             requireSame("the result of " + sale, model().lots(), result.lots());
         }
     }
@@ -270,7 +282,31 @@ public final class AuctionWatch {
             LotResult lot = published.result().result().lots().get(page.page().lot());
             rows.addAll(page.rows(lot));
         }
+        for (RevealedRow row : rows) {
+            if (STANDING.contains(row.status())) {
+                requireMayStand(row.slot());
+            }
+            signed(row.slot())
+                    .ifPresent(bid -> BARRED_KEYS_WIN_NOTHING.require(
+                            row.amount().isEmpty() || !model().isBarred(bid), () -> machine + " publishes " + row));
+        }
         requireSame(machine + "'s rows of " + sale, model().rows(machine.peer().shard()), rows);
+    }
+
+    /** These follow from the model too. They say what a trader relies on, so they hold the model to it as well. */
+    private void requireMayStand(Digest slot) {
+        signed(slot).ifPresent(bid -> {
+            BARRED_KEYS_WIN_NOTHING.require(!model().isBarred(bid), () -> bid + " stands, and its key is barred");
+            for (Acknowledged confirmed : receipts) {
+                CONFIRMED_VALUES_HOLD.require(
+                        confirmed.bid().revision() <= bid.revision() || !model().shareALine(bid, confirmed.bid()),
+                        () -> bid + " stands, though the later " + confirmed.bid() + " had a receipt");
+            }
+        });
+    }
+
+    private Optional<Bid> signed(Digest slot) {
+        return Optional.ofNullable(signedBySlot.get(slot));
     }
 
     private static <T> void requireSame(String what, List<T> expected, List<T> actual) {

@@ -34,6 +34,21 @@ public enum Invariant {
     ONLY_THE_CUT_OPENS,
     /** With no liars, all that was ever sent opens the whole of an auction or none of it. */
     ALL_OPEN_OR_NONE,
+    /** No affirmation, and no change without a date, gets a receipt or is in a cut, whoever proposes it. */
+    RETIRED_FORMS_STAY_OUT,
+
+    /** No entry stands, or wins, on a line where a higher revision has had a receipt. */
+    CONFIRMED_VALUES_HOLD,
+
+    /** What any quorum would show an account has every entry of that account that has had a receipt. */
+    READS_HAVE_EVERY_RECEIPT,
+
+    /** No entry of a revoked key or a suspended account wins, or is published with an amount. */
+    BARRED_KEYS_WIN_NOTHING,
+
+    /** A bar reaches just those auctions that it was signed before the close of, and that no cut at that close has come before. */
+    BARS_COME_BEFORE_CUTS,
+
     /** Every result, row and rank that an honest validator serves is the naive model's. */
     RESULTS_MATCH_THE_MODEL,
     /** Every honest validator's balances are the naive model's, at every height of the log. */

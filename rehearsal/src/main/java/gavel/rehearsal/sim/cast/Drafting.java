@@ -1,0 +1,215 @@
+package gavel.rehearsal.sim.cast;
+
+import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.bid.Sealer.Bidder;
+import gavel.protocol.bid.Sealer.Draft;
+import gavel.protocol.bid.Sealer.Value;
+import gavel.protocol.ledger.Listing;
+import gavel.rehearsal.lies.HandSealer;
+import gavel.rehearsal.sim.world.Dice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Invents one auction's entries. Prices are few, so that they tie, and long, so that a leak shows. */
+final class Drafting {
+    private static final int PRICES = 5;
+
+    private final Market market;
+    private final Listing listing;
+    private final Sealer sealer;
+    private final Dice dice;
+    private final long lowestCents;
+    private final List<Bid> bids = new ArrayList<>();
+    private final List<Bidder> bidders = new ArrayList<>();
+
+    Drafting(Market market, Listing listing, Sealer sealer, Dice dice) {
+        this.market = market;
+        this.listing = listing;
+        this.sealer = sealer;
+        this.dice = dice;
+        this.lowestCents = dice.nextLong(1L << 42, 1L << 43);
+    }
+
+    int count() {
+        return bids.size();
+    }
+
+    /** A sound bid that needs no funds, on a line of its own. */
+    void addFreeBid(Bidder bidder) {
+        add(Value.bid(bidder, 0, Line.numbered(count() + 1L), revision(), Entries.NO_MARK, price(), Money.ZERO));
+    }
+
+    /** Half are on line 1, so some meet there as they do from two machines that have not seen each other. */
+    void addNewBid(Bidder bidder) {
+        if (dice.chance(0.2)) {
+            Draft draft = plain(bidder);
+            Entries entry = sealer.bids(List.of(draft), dice);
+            Line line = Line.startOf(entry.slot(sealer.auction(), bidder.shard(), 0));
+            add(bidder, entry, true, draft.amount().cents(), line, 0);
+        } else {
+            add(newValue(bidder));
+        }
+    }
+
+    /** A withdrawal, an unchanged price or a new one. Its revision may be above, below or equal to the old one's. */
+    void addChange() {
+        int target = target();
+        Bid old = bids.get(target);
+        Bidder bidder = dice.chance(0.9) ? bidders.get(target) : market.anyBidder();
+        int lot = dice.chance(0.95) ? old.entry().lot(0) : lot();
+        Revision revision = old.revision() > 0 ? new Revision(old.revision() + dice.between(-1, 2)) : revision();
+        int kind = dice.nextInt(4);
+        if (kind == 0) {
+            add(Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK));
+        } else {
+            boolean unchanged = kind > 1 && old.cents() != Amounts.UNOPENABLE;
+            Money amount = unchanged ? new Money(old.cents()) : price();
+            Money deposit = unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
+            add(Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit));
+        }
+    }
+
+    void addFlawedEntry() {
+        int target = target();
+        Bid old = bids.get(target);
+        Bidder bidder = dice.chance(0.9) ? bidders.get(target) : market.anyBidder();
+        HandSealer hand = new HandSealer(sealer, bidder, dice);
+        Value value = dice.nextBoolean()
+                ? newValue(bidder)
+                : Value.bid(bidder, old.entry().lot(0), old.line(), revision(), Entries.NO_MARK, price(), deposit());
+        switch (dice.nextInt(7)) {
+            case 0 -> {
+                addChange();
+                bids.add(bids.removeLast().withBrokenSignature());
+            }
+            case 1 -> {
+                bids.add(old.withBrokenSignature());
+                bidders.add(bidders.get(target));
+            }
+            case 2 -> add(value, hand.copying(seal(value), anyCiphertext()), false);
+            case 3 -> add(value, hand.copying(seal(value), market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)), false);
+            case 4 -> addReplay(bidder);
+            case 5 -> addRetired(hand, old);
+            default -> add(value, hand.unopenable(seal(value)), true);
+        }
+    }
+
+    Sale finish() {
+        List<Money> prices = listing.lots().stream().map(_ -> price()).toList();
+        List<Ciphertext> ciphertexts = sealer.reserves(prices, dice);
+        List<Sale.Reserve> reserves = new ArrayList<>();
+        for (int lot = 0; lot < prices.size(); lot++) {
+            reserves.add(
+                    dice.chance(0.05)
+                            ? new Sale.Reserve(market.anyEarlierCiphertext().orElseGet(this::anyCiphertext), Amounts.UNOPENABLE)
+                            : new Sale.Reserve(
+                                    ciphertexts.get(lot), prices.get(lot).cents()));
+        }
+        return new Sale(sealer.auction(), listing, reserves, List.copyOf(bids));
+    }
+
+    /** An earlier auction's entry, byte for byte. */
+    private void addReplay(Bidder bidder) {
+        List<Bid> fitting = market.earlierBids()
+                .filter(bid -> bid.entry().lot(0) < listing.lots().size())
+                .toList();
+        if (!fitting.isEmpty()) {
+            Bid old = dice.pick(fitting);
+            bids.add(new Bid(
+                    sealer.auction(),
+                    old.shard(),
+                    old.entry(),
+                    false,
+                    false,
+                    Amounts.UNOPENABLE,
+                    old.line(),
+                    old.revision()));
+            bidders.add(bidder);
+        }
+    }
+
+    /** What a client of a release before 4.0.0 would send to change that bid. */
+    private void addRetired(HandSealer hand, Bid old) {
+        Bidder bidder = hand.bidder();
+        if (dice.chance(0.4)) {
+            Entries withdrawal =
+                    seal(Value.withdrawal(bidder, old.entry().lot(0), old.line(), revision(), Entries.NO_MARK));
+            add(bidder, hand.affirmation(withdrawal, old.slot()), false, Amounts.UNOPENABLE, old.line(), Bid.RETIRED);
+        } else {
+            Draft draft = plain(bidder);
+            Entries entry =
+                    hand.undatedChange(sealer.bids(List.of(draft), dice), old.slot(), dice.nextInt(3), draft.amount());
+            add(bidder, entry, true, draft.amount().cents(), old.line(), Bid.RETIRED);
+        }
+    }
+
+    /** The latest entries are the likeliest targets, which makes long lines. */
+    private int target() {
+        return count() - 1 - dice.nextInt(dice.chance(0.4) ? Math.min(3, count()) : count());
+    }
+
+    private Value newValue(Bidder bidder) {
+        int lot = lot();
+        Money amount = price();
+        KeySecrets secrets = new KeySecrets(bidder.key(), sealer.auction());
+        String reference = dice.chance(0.3) ? "order-" + count() : "";
+        Line line = dice.chance(0.4) ? secrets.furtherLine(lot, amount, reference, 0) : Line.FIRST;
+        return Value.bid(bidder, lot, line, revision(), secrets.mark(lot, reference), amount, deposit());
+    }
+
+    private Draft plain(Bidder bidder) {
+        return new Draft(bidder, lot(), price(), deposit(), Optional.empty());
+    }
+
+    private int lot() {
+        return dice.nextInt(listing.lots().size());
+    }
+
+    private Money price() {
+        return new Money(lowestCents + 1000L * dice.nextInt(PRICES));
+    }
+
+    private Money deposit() {
+        return switch (dice.nextInt(20)) {
+            case 0, 1 -> new Money(lowestCents + 1500);
+            case 2 -> new Money(3 * Market.DEPOSIT.cents());
+            default -> Market.DEPOSIT;
+        };
+    }
+
+    /** One of a few dates in the seconds before the close. When an entry is sent has nothing to do with it. */
+    private Revision revision() {
+        return new Revision(Revision.at(listing.closeNs()).value() - 3000 + dice.nextInt(4));
+    }
+
+    private Ciphertext anyCiphertext() {
+        return dice.pick(bids.stream().filter(Bid::proved).toList()).entry().ciphertext(0);
+    }
+
+    private Entries seal(Value value) {
+        return dice.chance(0.1) ? sealer.sealWriteOnly(List.of(value), dice) : sealer.seal(List.of(value), dice);
+    }
+
+    private void add(Value value) {
+        long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
+        add(value.bidder(), seal(value), value.amount().isPresent(), cents, value.line(), value.revision().value());
+    }
+
+    /** With another ciphertext than the value's own. */
+    private void add(Value value, Entries entry, boolean proved) {
+        add(value.bidder(), entry, proved, Amounts.UNOPENABLE, value.line(), value.revision().value());
+    }
+
+    private void add(Bidder bidder, Entries entry, boolean proved, long cents, Line line, long revision) {
+        bids.add(new Bid(sealer.auction(), bidder.shard(), entry, true, proved, cents, line, revision));
+        bidders.add(bidder);
+    }
+}
