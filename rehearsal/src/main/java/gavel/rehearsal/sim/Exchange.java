@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim;
 
+import gavel.crypto.sign.SigningKey;
+import gavel.rehearsal.sim.check.AuctionWatch;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 
 import gavel.protocol.Money;
@@ -23,6 +25,7 @@ import java.util.Optional;
 /** Gives the exchange's orders, each to one validator after another until the log has decided it. */
 final class Exchange {
     private static final long AGAIN_NS = 250 * MS;
+    private static final long KEPT_BACK_NS = 3000 * MS;
 
     private final Keys keys;
     private final List<Machine> doors;
@@ -86,10 +89,38 @@ final class Exchange {
                     case 0, 1 ->
                         new Instruction.ChangeKey(
                                 trader.account(), trader.nextKey().verifyingKey());
-                    case 2 -> new Instruction.Suspend(trader.account(), dice.chance(0.8));
+                    case 2 -> new Instruction.Suspend(trader.account(), dice.nextBoolean());
                     case 3 -> new Instruction.Credit("credit-" + given, transfers);
                     default -> new Instruction.PayOut("payout-" + given, transfers);
                 });
+    }
+
+    /** Revokes an account's keys or suspends it. The order may be signed well before it is given. */
+    void bar(long atNs, Trader trader) {
+        order(atNs, sign(atNs - (dice.chance(0.3) ? dice.spanNs(1, 1000) : 0), bar(trader)));
+    }
+
+    /** Signs a bar in good time, and keeps it back until the auction has a cut, as if to choose after seeing a result. */
+    void barAfterACut(AuctionWatch auction, Trader trader) {
+        long closeNs = auction.sale().closesAtNs();
+        Order order = sign(closeNs - MS, bar(trader));
+        undecided++;
+        agenda.at(closeNs, () -> pressAfterACut(order, auction));
+    }
+
+    private void pressAfterACut(Order order, AuctionWatch auction) {
+        if (auction.hasACut() || agenda.nowNs() > auction.sale().closesAtNs() + KEPT_BACK_NS) {
+            press(order);
+        } else {
+            agenda.after(MS, () -> pressAfterACut(order, auction));
+        }
+    }
+
+    private Instruction bar(Trader trader) {
+        SigningKey replacement = dice.chance(0.8) ? trader.nextKey() : trader.lastKey();
+        return dice.chance(0.7)
+                ? new Instruction.Revoke(trader.account(), replacement.verifyingKey())
+                : new Instruction.Suspend(trader.account(), true);
     }
 
     private static Instruction.Transfer transfer(Trader trader, int deposits) {
@@ -97,7 +128,14 @@ final class Exchange {
     }
 
     private void order(long atNs, Instruction instruction) {
-        Order order = Order.sign(keys.cluster(), keys.exchange(), Agenda.EPOCH_NS + given++, instruction);
+        order(atNs, sign(atNs, instruction));
+    }
+
+    private Order sign(long atNs, Instruction instruction) {
+        return Order.sign(keys.cluster(), keys.exchange(), Agenda.EPOCH_NS + atNs + given++, instruction);
+    }
+
+    private void order(long atNs, Order order) {
         undecided++;
         agenda.at(atNs, () -> press(order));
     }

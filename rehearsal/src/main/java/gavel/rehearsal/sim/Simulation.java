@@ -41,6 +41,7 @@ import java.util.function.UnaryOperator;
 public final class Simulation {
     private static final long PROMISED_NS = 30 * SECOND;
     private static final int CALM_BIDS = 6;
+    private static final int READS = 16;
     private static final long LOOK_EVERY_NS = 50 * MS;
 
     /** Far more than any day needs. Past it, something is spinning. */
@@ -152,12 +153,15 @@ public final class Simulation {
         int auctions = dice.pick(List.of(1, 1, 2, 2, 3));
         for (int number = 1; number <= auctions; number++) {
             boolean first = number == 1;
-            long closeNs = firstCloseNs + (first || dice.chance(0.2) ? 0 : dice.nextLong(-500 * MS, 3 * SECOND));
+            long closeNs = firstCloseNs + (first || dice.chance(0.35) ? 0 : dice.nextLong(-500 * MS, 3 * SECOND));
             Sale sale = market.roughSale(
                     "auction-" + number, closeNs, first ? dice.between(100, 140) : dice.between(6, 40));
             agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
-            bidding(sale).rush();
+            AuctionWatch auction = witness.watch(sale);
+            new Bidding(keys.cluster(), auction, fleet, agenda, dice.fork(), nemesis::onReceipt).rush();
+            planReads(auction);
+            planBars(auction);
             if (first || dice.nextBoolean()) {
                 nemesis.trouble(closeNs);
             }
@@ -170,10 +174,30 @@ public final class Simulation {
             exchange.meddle(
                     dice.nextBoolean()
                             ? startNs + dice.nextLong(SECOND)
-                            : firstCloseNs + dice.nextLong(-SECOND, SECOND),
-                    dice.pick(market.traders()));
+                            : firstCloseNs + dice.nextLong(-SECOND, SECOND), dice.chance(0.3) ? market.robbed() : dice.pick(market.traders()));
         }
         return lastCloseNs;
+    }
+
+    private void planReads(AuctionWatch auction) {
+        for (int left = READS; left > 0; left--) {
+            List<Machine> shard = fleet.inShard(dice.nextInt(size.shards()));
+            agenda.at(
+                    auction.sale().closesAtNs() + (dice.nextBoolean() ? -dice.spanNs(10, 2000) : dice.spanNs(10, 20_000)),
+                    () -> witness.readEntries(auction, shard));
+        }
+    }
+
+    private void planBars(AuctionWatch auction) {
+        long closeNs = auction.sale().closesAtNs();
+        for (int left = dice.pick(List.of(0, 1, 1, 2)); left > 0; left--) {
+            Trader trader = dice.chance(0.7) ? market.robbed() : dice.pick(market.traders());
+            switch (dice.nextInt(4)) {
+                case 0 -> exchange.barAfterACut(auction, trader);
+                case 1 -> exchange.bar(closeNs + dice.spanNs(1, 500), trader);
+                default -> exchange.bar(closeNs - dice.spanNs(20, 2500), trader);
+            }
+        }
     }
 
     /** Returns when the faults end: before the last close, soon after it, or long after. */
@@ -184,10 +208,6 @@ public final class Simulation {
             return healingNs;
         }
         return lastCloseNs + (dice.chance(0.1) ? -dice.spanNs(10, 1000) : dice.spanNs(300, 8000));
-    }
-
-    private Bidding bidding(Sale sale) {
-        return new Bidding(keys.cluster(), witness.watch(sale), fleet, agenda, dice.fork(), nemesis::onReceipt);
     }
 
     private void requireResults(List<Machine> healed, long fromNs) {

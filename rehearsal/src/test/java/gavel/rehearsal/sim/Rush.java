@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim;
 
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -130,16 +132,21 @@ final class Rush implements SimulatedClient.Front {
     /** Bids from {@code fromMs} until 400 ms before the close, and runs until each bid has its fate. */
     void run(long fromMs) {
         int count = (int) ((-400 - fromMs) * BIDS_A_SECOND / 1000);
-        Sealer.Draft draft =
-                new Sealer.Draft(new Sealer.Bidder(trader.key(), 0), 0, Market.DEPOSIT, Money.ZERO, Optional.empty());
-        Entries entries = new Sealer(keys.cluster(), sale.id()).bids(Collections.nCopies(count, draft), dice);
+        Sealer.Bidder bidder = new Sealer.Bidder(trader.key(), 0);
+        Revision revision = Revision.at(sale.listing().closeNs());
+        List<Sealer.Value> values = IntStream.range(0, count)
+                .mapToObj(i -> Sealer.Value.bid(
+                        bidder, 0, Line.numbered(i + 1L), revision, Entries.NO_MARK, Market.DEPOSIT, Money.ZERO))
+                .toList();
+        Entries entries = new Sealer(keys.cluster(), sale.id()).seal(values, dice);
         for (int i = 0; i < count; i++) {
             Entries entry = entries.only(i);
             int position = i;
+ Bid bid = new Bid(sale.id(), 0, entry, true, true, Market.DEPOSIT.cents(), values.get(i).line(), revision.value());
             long dueNs = dice.nextLong(timeNs(fromMs), timeNs(-400));
             sent.add(new Sent(dueNs, Optional.empty()));
             agenda.at(dueNs, () -> {
-                witness.auctions().getFirst().sent(new Bid(sale.id(), 0, entry, true, true, Market.DEPOSIT.cents()));
+                witness.auctions().getFirst().sent(bid);
                 var _ = dice.pick(clients).send(entry).getFirst().thenAccept(fate -> {
                     fates++;
                     if (fate instanceof Fate.Acknowledged) {

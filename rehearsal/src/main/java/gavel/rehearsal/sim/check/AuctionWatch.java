@@ -173,6 +173,18 @@ public final class AuctionWatch {
         acks.get(from.peer().shard()).sent(from, message, honest);
     }
 
+    void requireReadable(int shard, List<Machine> honest) {
+        ReadWatch.require(
+                cluster,
+                sale.id(),
+                honest,
+                receipts.stream()
+                        .map(Acknowledged::bid)
+                        .filter(bid -> bid.shard() == shard)
+                        .distinct()
+                        .toList());
+    }
+
     void requireStored(int shard, List<Machine> sound) {
         if (!cancelled && !cuts.containsKey(shard)) {
             lanes.requireStored(shard, sound);
@@ -181,6 +193,11 @@ public final class AuctionWatch {
 
     void heard(Machine to, LaneMessage message) {
         lanes.heard(to, message);
+    }
+
+    /** Whether any shard's cut is in the log. */
+    public boolean hasACut() {
+        return !cuts.isEmpty();
     }
 
     boolean isCut() {

@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim.check;
 
+import java.util.function.Predicate;
+import gavel.protocol.tally.Status;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -22,15 +24,25 @@ import java.util.stream.IntStream;
 final class Books {
     record Position(long balance, long charged, long paidOut) {}
 
-    /** Who may bid in an auction, and each account's funds at its close entry. */
-    record Admitted(Map<VerifyingKey, String> accounts, Map<String, Long> funds) {}
+    /** Whose each key is in an auction, which of those are barred, and each account's funds at its close entry. */
+    record Admitted(Map<VerifyingKey, String> accounts, Map<VerifyingKey, Status> bars, Map<String, Long> funds) {}
+
+    /** An unsettled auction's keys. */
+    private record Listed(long closeNs, Map<VerifyingKey, String> accounts, Map<VerifyingKey, Status> bars) {
+        List<VerifyingKey> keysOf(String account) {
+            return accounts.keySet().stream()
+                    .filter(key -> account.equals(accounts.get(key)))
+                    .toList();
+        }
+    }
 
     private record Payout(String account, long cents, Set<Digest> waitsFor) {}
 
     private final SortedMap<String, Position> positions = new TreeMap<>();
     private final Map<String, VerifyingKey> keys = new HashMap<>();
     private final Set<String> suspended = new HashSet<>();
-    private final Map<Digest, Map<VerifyingKey, String>> unsettled = new LinkedHashMap<>();
+    private final Map<Digest, Listed> unsettled = new LinkedHashMap<>();
+    private final Set<Long> closesWithACut = new HashSet<>();
     private final List<Payout> payouts = new ArrayList<>();
 
     static Map<String, Position> positions(Ledger ledger) {
@@ -62,7 +74,7 @@ final class Books {
                 rows.forEach(row -> {
                     keys.put(row.account(), row.key());
                     positions.put(row.account(), new Position(0, 0, 0));
-                    unsettled.values().forEach(admitted -> admitted.put(row.key(), row.account()));
+                    unsettled.values().forEach(listed -> listed.accounts().put(row.key(), row.account()));
                 });
             case Instruction.Credit(var _, var rows) ->
                 rows.forEach(row -> move(row.account(), row.amount().cents(), 0, 0));
@@ -71,18 +83,60 @@ final class Books {
                         payouts.add(new Payout(row.account(), row.amount().cents(), new HashSet<>(unsettled()))));
                 payWhatIsDue();
             }
-            case Instruction.Suspend(String account, boolean barred) when barred -> suspended.add(account);
-            case Instruction.Suspend(String account, var _) -> suspended.remove(account);
+            case Instruction.Suspend(String account, boolean barred) when !barred -> suspended.remove(account);
             case Instruction.ChangeKey(String account, VerifyingKey key) -> keys.put(account, key);
             default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
         }
     }
 
-    void list(Digest auction) {
+    /** Takes a suspension or a revocation. Returns the unsettled auctions in which what it bars now counts for nothing. */
+    List<Digest> bar(Instruction instruction, long signedNs) {
+        List<Listed> inTime = unsettled.values().stream()
+                .filter(listed -> signedNs < listed.closeNs() && !closesWithACut.contains(listed.closeNs()))
+                .toList();
+        switch (instruction) {
+            case Instruction.Suspend(String account, var _) -> {
+                suspended.add(account);
+                inTime.forEach(listed ->
+                        listed.keysOf(account).forEach(key -> listed.bars().putIfAbsent(key, Status.SUSPENDED)));
+                return whereBarred(account, _ -> true);
+            }
+            case Instruction.Revoke(String account, VerifyingKey replacement) -> {
+                keys.put(account, replacement);
+                inTime.forEach(listed -> revoke(listed, account, replacement));
+                return whereBarred(account, key -> !key.equals(replacement));
+            }
+            default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
+        }
+    }
+
+    /** A suspension is final for an auction, so a new key does not get round it. */
+    private static void revoke(Listed listed, String account, VerifyingKey replacement) {
+        for (VerifyingKey key : listed.keysOf(account)) {
+            if (!key.equals(replacement) && listed.bars().putIfAbsent(key, Status.REVOKED) == null) {
+                listed.accounts().put(replacement, account);
+            }
+        }
+    }
+
+    private List<Digest> whereBarred(String account, Predicate<VerifyingKey> barred) {
+        return unsettled.entrySet().stream()
+                .filter(auction -> auction.getValue().keysOf(account).stream()
+                        .filter(barred)
+                        .allMatch(auction.getValue().bars()::containsKey))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    void cut(long closeNs) {
+        closesWithACut.add(closeNs);
+    }
+
+    void list(Digest auction, long closeNs) {
         Map<VerifyingKey, String> admitted = new HashMap<>();
         keys.forEach((account, key) -> admitted.put(key, account));
         admitted.values().removeAll(suspended);
-        unsettled.put(auction, admitted);
+        unsettled.put(auction, new Listed(closeNs, admitted, new HashMap<>()));
     }
 
     Admitted close(Digest auction) {
@@ -92,7 +146,8 @@ final class Books {
                 .filter(payout -> !payout.waitsFor().contains(auction))
                 .forEach(payout ->
                         funds.computeIfPresent(payout.account(), (_, had) -> Math.max(0, had - payout.cents())));
-        return new Admitted(Map.copyOf(Objects.requireNonNull(unsettled.get(auction))), funds);
+        Listed listed = Objects.requireNonNull(unsettled.get(auction));
+        return new Admitted(Map.copyOf(listed.accounts()), Map.copyOf(listed.bars()), funds);
     }
 
     void charge(String account, long cents) {

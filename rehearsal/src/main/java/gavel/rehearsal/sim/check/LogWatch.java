@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim.check;
 
+import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
@@ -137,10 +138,13 @@ final class LogWatch {
             case Order order -> {
                 Outcome outcome = header.decision().orElseThrow().outcome();
                 ONE_LOG.require(outcomes.put(order.subject(), outcome) == null, () -> "an order was decided twice");
-                apply(order.instruction(), outcome);
+                apply(order, outcome);
             }
             case Command.Close close ->
-                unsettled(close.auction()).ifPresent(auction -> auction.cut(close.shard(), close.cut(cluster)));
+                unsettled(close.auction()).ifPresent(auction -> {
+ books.cut(closeNs(close.auction()));
+ auction.cut(close.shard(), close.cut(cluster));
+ });
             case Command.Settle(var settlement) ->
                 unsettled(settlement.auction()).ifPresent(auction -> {
                     auction.settle(settlement.result().result())
@@ -154,15 +158,25 @@ final class LogWatch {
         }
     }
 
-    private void apply(Instruction instruction, Outcome outcome) {
+    private void apply(Order order, Outcome outcome) {
         switch (outcome) {
-            case Outcome.Applied _ -> books.apply(instruction);
-            case Outcome.Listed(Digest auction) -> books.list(auction);
+            case Outcome.Applied _ -> books.apply(order.instruction());
+            case Outcome.Listed(Digest auction) -> books.list(auction, closeNs(auction));
             case Outcome.Cancelled(Digest auction, var _) -> {
                 auctions.apply(auction).cancel();
                 books.end(auction);
             }
-            case Outcome.Repeated _, Outcome.Refused _, Outcome.Barred _ -> {}
+            case Outcome.Barred barred -> {
+                List<Digest> reached = books.bar(order.instruction(), order.issuedNs());
+                List<Digest> missed = books.unsettled().stream()
+                        .filter(auction -> !reached.contains(auction))
+                        .toList();
+                BARS_COME_BEFORE_CUTS.require(
+                        barred.reached().equals(reached) && barred.missed().equals(missed),
+                        () -> "%s reached %s, and should have reached %s"
+                                .formatted(order.instruction(), names(barred.reached()), names(reached)));
+            }
+            case Outcome.Repeated _, Outcome.Refused _ -> {}
         }
     }
 
@@ -200,6 +214,14 @@ final class LogWatch {
             case Command.HoldShard(Digest auction, int shard, var _) -> "shard " + shard + " holds " + name(auction);
             case Command.Settle(var settlement) -> "settlement of " + name(settlement.auction());
         };
+    }
+
+    private long closeNs(Digest auction) {
+        return auctions.apply(auction).sale().listing().closeNs();
+    }
+
+    private List<String> names(List<Digest> ids) {
+        return ids.stream().map(this::name).toList();
     }
 
     private String name(Digest auction) {

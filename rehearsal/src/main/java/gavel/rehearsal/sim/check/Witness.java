@@ -104,6 +104,13 @@ public final class Witness implements Network.Tap {
                         auction -> auction.requireStored(shard.getFirst().peer().shard(), sound));
     }
 
+    /** Traders read their entries from the machines of one shard. */
+    public void readEntries(AuctionWatch auction, List<Machine> shard) {
+        auction.requireReadable(
+                shard.getFirst().peer().shard(),
+                shard.stream().filter(this::isHonest).toList());
+    }
+
     /** After each event on a machine. */
     public void inspect(Machine machine, Validator validator) {
         if (isHonest(machine)) {
