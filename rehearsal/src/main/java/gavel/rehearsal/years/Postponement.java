@@ -1,5 +1,8 @@
 package gavel.rehearsal.years;
 
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import static gavel.rehearsal.years.Years.requireSame;
 
 import gavel.client.Bidding;
@@ -22,8 +25,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A day on which an account's key is changed, and the auction is cancelled and listed again. Every bid puts down all the
- * funds, so the last is taken only if the cancellation freed them.
+ * A day on which an account's key is changed, the old key is revoked, and the auction is cancelled and listed again. Every
+ * bid puts down all the funds, so each is taken only if the revocation or the cancellation freed them.
  */
 final class Postponement {
     static final int ROWS = 1;
@@ -71,6 +74,8 @@ final class Postponement {
         order(new Instruction.ChangeKey(NAME, newKey.verifyingKey()));
         requireSame(new Fate.Unknown(Reason.UNKNOWN_ACCOUNT), bid(listing, newKey), "the new key in a listed auction");
         requireSame(true, bid(listing, oldKey).rank().isPresent(), "a receipt for the old key in a listed auction");
+        order(new Instruction.Revoke(NAME, newKey.verifyingKey()));
+        requireSame(true, bid(listing, newKey).rank().isPresent(), "a receipt for the new key after the revocation");
         order(new Instruction.Cancel(auction, REASON));
         requireSame(Optional.of(REASON), client.reader().end(auction).join().reason(), "the public reason");
         requireSame(FUNDS, freeAfter(auction), "the funds after the cancellation");
@@ -85,8 +90,8 @@ final class Postponement {
     private Fate bid(Listing listing, SigningKey key) {
         int shard = client.cluster().shardOf(NAME);
         Bidding bidding = client.bidding(listing.id(client.cluster()), listing.closeNs(), shard);
-        Sealer.Draft draft = new Sealer.Draft(new Sealer.Bidder(key, shard), 0, PRICE, FUNDS, Optional.empty());
-        return bidding.send(bidding.sealer().bids(List.of(draft), random))
+        Sealer.Value value = Sealer.Value.bid(new Sealer.Bidder(key, shard), 0, Line.FIRST, Revision.at(Times.nowNs()), Entries.NO_MARK, PRICE, FUNDS);
+        return bidding.send(bidding.sealer().seal(List.of(value), random))
                 .getFirst()
                 .join();
     }

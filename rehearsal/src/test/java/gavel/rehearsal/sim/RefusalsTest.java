@@ -1,5 +1,16 @@
 package gavel.rehearsal.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import gavel.rehearsal.lies.HandSealer;
+import gavel.core.tally.Results;
+import gavel.protocol.tally.SlotFate;
+import gavel.protocol.tally.Summary;
+import gavel.protocol.tally.Status;
+import gavel.protocol.bid.Sealer.Value;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +28,6 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
@@ -60,6 +70,7 @@ class RefusalsTest implements Machine.Operator {
     private final List<Machine> machines = new ArrayList<>();
     private final Sealer.Bidder anna;
     private final Sealer day;
+    private int lines = 1;
 
     RefusalsTest() {
         for (int validator = 1; validator <= LAST; validator++) {
@@ -141,7 +152,7 @@ class RefusalsTest implements Machine.Operator {
                 (_, to, message) -> to.peer().validator() == LAST
                         && (message instanceof LaneMessage.Tick || message instanceof LaneMessage.Batches),
                 true);
-        assertThat(send(1, next, next.withdrawal(anna, 0, Change.first(slot(next, old)))))
+        assertThat(send(1, next, withdrawal(next, lineOf(next, old), now())))
                 .isEqualTo("receipt");
         Entries fresh = bid(day, anna, FUNDS);
         assertThat(send(LAST, day, fresh)).isEqualTo("busy");
@@ -160,121 +171,142 @@ class RefusalsTest implements Machine.Operator {
     }
 
     @Test
-    void aSecondChangeWithoutARevisionGetsNoReceiptEvenWhereTheFirstIsYetToCome() {
-        Entries original = bid(day, anna, 100);
-        Change unrevised = new Change(slot(day, original), 0);
-        Entries first = seal(day, anna, 100, Optional.of(unrevised));
-        Entries second = seal(day, anna, 100, Optional.of(unrevised));
+    void aChangeInARetiredFormIsRefusedHoweverFarTheBookLagsAndHoweverLate() {
+        Entries original = plainBid();
         assertThat(send(1, day, original)).isEqualTo("receipt");
-        Network.Obstacle obstacle = withhold(LaneMessage.class);
-        assertThat(send(1, day, first)).isEqualTo("receipt");
-        agenda.after(100 * MS, obstacle::remove);
-        assertThat(send(LAST, day, second)).isEqualTo("too_many_bids");
-        assertThat(send(LAST, day, first)).isEqualTo("receipt");
+        withhold(LaneMessage.class);
+        assertThat(send(1, day, value(lineOf(day, original), now(), 70))).isEqualTo("receipt");
+        List<Entries> retired = retiredChangesOf(original);
+
+        for (long waitNs : List.of(0L, 56 * SECOND)) {
+            run(waitNs);
+            for (Entries change : retired) {
+                assertThat(send(1, day, change)).isEqualTo("outdated_entry");
+                assertThat(send(LAST, day, change)).isEqualTo("outdated_entry");
+            }
+        }
     }
 
     @Test
-    void norDoesACountedChangeBesideADatedOne() {
-        Entries original = bid(day, anna, 100);
-        Change first = Change.first(slot(day, original));
+    void ofADatedChangeAndACountedOneThatArriveTogetherOnlyTheDatedOneGetsAReceipt() {
+        Entries original = plainBid();
         assertThat(send(1, day, original)).isEqualTo("receipt");
-        assertThat(send(1, day, seal(day, anna, 100, Optional.of(first.next()))))
-                .isEqualTo("receipt");
-        assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first)))).isEqualTo("receipt");
-        Network.Obstacle obstacle = withhold(LaneMessage.class);
-        Change dated = first.at(nowNs());
-        assertThat(send(1, day, seal(day, anna, 100, Optional.of(dated)))).isEqualTo("receipt");
-        agenda.after(100 * MS, obstacle::remove);
-        assertThat(send(LAST, day, day.withdrawal(anna, 0, first.next().next())))
-                .isEqualTo("too_many_bids");
-        assertThat(send(LAST, day, day.withdrawal(anna, 0, dated.next()))).isEqualTo("receipt");
-    }
-
-    @Test
-    void norADatedOneThatWasGivenBeforeACountedOneGotItsReceipt() {
-        Change first = firstChange();
-        Entries late = seal(day, anna, 100, Optional.of(first.at(nowNs())));
-        run(5 * SECOND);
-        Network.Obstacle obstacle = withhold(LaneMessage.class);
-        assertThat(send(1, day, day.withdrawal(anna, 0, first))).isEqualTo("receipt");
-        agenda.after(100 * MS, obstacle::remove);
-        assertThat(send(LAST, day, late)).isEqualTo("overtaken");
-        assertThat(send(1, day, late)).isEqualTo("overtaken");
-
-        Entries anew = seal(day, anna, 100, Optional.of(first.at(nowNs())));
-        run(5 * SECOND);
-        assertThat(send(LAST, day, anew)).isEqualTo("receipt");
-    }
-
-    @Test
-    void norAReplacementOfABidThatIsWithdrawnForGood() {
-        Change first = firstChange();
-        assertThat(send(1, day, day.withdrawal(anna, 0, new Change(first.original(), Change.MAX_REVISION))))
-                .isEqualTo("receipt");
-        run(SECOND);
-        assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first.at(nowNs())))))
-                .isEqualTo("overtaken");
-        assertThat(send(LAST, day, day.withdrawal(anna, 0, first.at(nowNs())))).isEqualTo("receipt");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a change that was just given is judged by a book that may lag",
-            withExceptions = AssertionError.class)
-    void evenWhereThatWithdrawalIsYetToCome() {
-        Change first = firstChange();
-        Network.Obstacle obstacle = withhold(LaneMessage.class);
-        send(1, day, day.withdrawal(anna, 0, new Change(first.original(), Change.MAX_REVISION)));
-        agenda.after(100 * MS, obstacle::remove);
-        assertThat(send(LAST, day, seal(day, anna, 100, Optional.of(first.at(nowNs())))))
-                .isNotEqualTo("receipt");
-    }
-
-    @Test
-    void anOldDatedChangeThatNothingHasOvertakenIsTakenAlsoByABookThatCannotCatchUp() {
-        Change first = firstChange();
-        Entries late = day.withdrawal(anna, 0, first.at(nowNs()));
-        run(5 * SECOND);
-        network.obstruct(
-                (_, to, message) -> to.peer().validator() == LAST && message instanceof LaneMessage.TipsAre, true);
-        assertThat(send(LAST, day, late)).isEqualTo("receipt");
-    }
-
-    @Test
-    @ExpectedToFail(value = "neither lane knows of the other's change yet", withExceptions = AssertionError.class)
-    void aDatedChangeAndALaterCountedOneThatArriveTogetherDoNotBothGetReceipts() {
-        Change first = firstChange();
-        Entries earlier = seal(day, anna, 100, Optional.of(first.at(nowNs())));
+        Entries dated = value(lineOf(day, original), now(), 70);
         run(5 * SECOND);
         List<Answers> replies = new ArrayList<>();
-        machines.getLast().call(it -> it.submit(day.auction(), earlier, new Sender(1, true), replies::add));
-        String counted = send(1, day, day.withdrawal(anna, 0, first));
+
+        machines.getLast().call(it -> it.submit(day.auction(), dated, new Sender(1, true), replies::add));
+        assertThat(send(1, day, retiredChangesOf(original).get(1))).isEqualTo("outdated_entry");
         run(SECOND);
-        assertThat(List.of(counted, word(replies.getFirst()))).containsOnlyOnce("receipt");
+
+        assertThat(word(replies.getFirst())).isEqualTo("receipt");
+        assertThat(statuses(original, dated)).containsExactly(Status.WITHDRAWN, Status.WON);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "near the close a counted change is judged by a book that may lag",
-            withExceptions = AssertionError.class)
-    void evenInTheLastSeconds() {
-        Entries original = bid(day, anna, 100);
-        Change first = Change.first(slot(day, original));
-        send(1, day, original);
-        run(52 * SECOND);
-        Network.Obstacle obstacle = withhold(LaneMessage.class);
-        send(1, day, seal(day, anna, 100, Optional.of(first.at(0))));
-        agenda.after(100 * MS, obstacle::remove);
-        assertThat(send(LAST, day, day.withdrawal(anna, 0, first))).isNotEqualTo("receipt");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHeldValueDoesNotOverrideALaterWithdrawal(boolean bookLags) {
+        Entries held = value(Line.FIRST, now(), 90);
+        run(5 * SECOND);
+        Entries withdrawal = withdrawal(day, Line.FIRST, now());
+        if (bookLags) {
+            agenda.after(300 * MS, withhold(LaneMessage.class)::remove);
+        }
+
+        assertThat(send(1, day, withdrawal)).isEqualTo("receipt");
+        assertThat(send(LAST, day, held)).isEqualTo("receipt");
+
+        assertThat(statuses(held, withdrawal)).containsExactly(Status.WITHDRAWN, Status.APPLIED);
     }
 
-    @Test
-    void butASoleSendersCountedWithdrawalDoesNotMissTheCloseForABookThatCannotCatchUp() {
-        Change first = firstChange();
-        run(57 * SECOND);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingOverridesAWithdrawalWithTheLastRevision(boolean bookLags) {
+        assertThat(send(1, day, value(Line.FIRST, now(), 90))).isEqualTo("receipt");
+        Revision last = new Revision(Revision.MOST);
+        Entries withdrawal = withdrawal(day, Line.FIRST, last);
+        if (bookLags) {
+            agenda.after(300 * MS, withhold(LaneMessage.class)::remove);
+        }
+        assertThat(send(1, day, withdrawal)).isEqualTo("receipt");
+        Entries later = value(Line.FIRST, last, 80);
+
+        assertThat(send(LAST, day, later)).isEqualTo("receipt");
+
+        assertThat(statuses(withdrawal, later)).containsExactly(Status.APPLIED, Status.WITHDRAWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 57})
+    void aWithdrawalThatWasHeldForSecondsIsTakenAlsoByABookThatCannotCatchUp(int seconds) {
+        Entries bid = value(Line.FIRST, now(), 90);
+        assertThat(send(1, day, bid)).isEqualTo("receipt");
+        Entries late = withdrawal(day, Line.FIRST, now());
+        run(seconds * SECOND);
         network.obstruct(
                 (_, to, message) -> to.peer().validator() == LAST && message instanceof LaneMessage.TipsAre, true);
-        assertThat(send(LAST, day, day.withdrawal(anna, 0, first))).isEqualTo("receipt");
+
+        assertThat(send(LAST, day, late)).isEqualTo("receipt");
+        assertThat(statuses(bid, late)).containsExactly(Status.WITHDRAWN, Status.APPLIED);
+    }
+
+    @Test
+    void aLineNeedsItsDepositOnceWhicheverOfItsValuesComesFirst() {
+        Revision first = now();
+        List<Entries> values = LongStream.of(1, 2, 0)
+                .mapToObj(step -> seal(day, anna, Line.FIRST, new Revision(first.value() + step), 50, FUNDS))
+                .toList();
+
+        for (int i = 0; i < values.size(); i++) {
+            assertThat(send(i + 1, day, values.get(i))).isEqualTo("receipt");
+            run(SECOND);
+        }
+
+        assertThat(send(LAST, day, bid(day, anna, 1))).isEqualTo("insufficient_funds");
+        assertThat(statuses(values.toArray(Entries[]::new)))
+                .containsExactly(Status.WITHDRAWN, Status.WON, Status.WITHDRAWN);
+    }
+
+    @Test
+    void aRevokedKeyIsRefusedAndItsReplacementHasItsLinesAndFundsAtOnce() {
+        Entries stolen = seal(day, anna, Line.FIRST, new Revision(Revision.MOST), FUNDS, FUNDS);
+        assertThat(send(1, day, stolen)).isEqualTo("receipt");
+        Sealer.Bidder owner = new Sealer.Bidder(SigningKey.generate(dice), 0);
+
+        order(new Instruction.Revoke("anna", owner.key().verifyingKey()));
+
+        Entries own = seal(day, owner, Line.FIRST, now(), 50, FUNDS);
+        assertThat(send(2, day, bid(day, anna, 0))).isEqualTo("key_revoked");
+        assertThat(send(2, day, own)).isEqualTo("receipt");
+        assertThat(statuses(stolen, own)).containsExactly(Status.REVOKED, Status.WON);
+    }
+
+    @Test
+    void aValidatorThatHasMissedARevocationNeitherLetsTheOldKeyWinNorRefusesTheNewOne() {
+        Network.Obstacle obstacle = withhold(LogMessage.class);
+        Sealer.Bidder owner = new Sealer.Bidder(SigningKey.generate(dice), 0);
+        order(new Instruction.Revoke("anna", owner.key().verifyingKey()));
+        Entries stolen = value(Line.FIRST, now(), 90);
+
+        assertThat(send(LAST, day, stolen)).isEqualTo("receipt");
+        assertThat(send(LAST, day, bid(day, owner, 1))).isEqualTo("busy");
+
+        obstacle.remove();
+        assertThat(statuses(stolen)).containsExactly(Status.REVOKED);
+    }
+
+    @Test
+    void aSuspensionIsFinalForTheAuctionsThatItReached() {
+        Entries earlier = value(Line.FIRST, now(), 90);
+        assertThat(send(1, day, earlier)).isEqualTo("receipt");
+
+        order(new Instruction.Suspend("anna", true));
+        order(new Instruction.Suspend("anna", false));
+
+        Sealer next = list("next", 90);
+        assertThat(send(2, day, bid(day, anna, 0))).isEqualTo("account_suspended");
+        assertThat(send(2, next, bid(next, anna, FUNDS))).isEqualTo("receipt");
+        assertThat(statuses(earlier)).containsExactly(Status.SUSPENDED);
     }
 
     @Test
@@ -379,19 +411,59 @@ class RefusalsTest implements Machine.Operator {
         return Agenda.EPOCH_NS + agenda.nowNs();
     }
 
-    /** Places a bid to change. */
-    private Change firstChange() {
-        Entries original = bid(day, anna, 100);
-        assertThat(send(1, day, original)).isEqualTo("receipt");
-        return Change.first(slot(day, original));
+    private Revision now() {
+        return Revision.at(nowNs());
     }
 
+    /** On a line of its own. */
     private Entries bid(Sealer sealer, Sealer.Bidder bidder, long depositCents) {
-        return seal(sealer, bidder, depositCents, Optional.empty());
+        return seal(sealer, bidder, Line.numbered(++lines), now(), 0, depositCents);
     }
 
-    private Entries seal(Sealer sealer, Sealer.Bidder bidder, long depositCents, Optional<Change> change) {
-        return sealer.bids(List.of(new Sealer.Draft(bidder, 0, Money.ZERO, new Money(depositCents), change)), dice);
+    private Entries plainBid() {
+        return day.bids(List.of(new Sealer.Draft(anna, 0, Money.ZERO, new Money(100), Optional.empty())), dice);
+    }
+
+    private Entries value(Line line, Revision revision, long cents) {
+        return seal(day, anna, line, revision, cents, 100);
+    }
+
+    private Entries seal(Sealer sealer, Sealer.Bidder bidder, Line line, Revision revision, long cents, long deposit) {
+        return sealer.seal(
+                List.of(Value.bid(bidder, 0, line, revision, Entries.NO_MARK, new Money(cents), new Money(deposit))),
+                dice);
+    }
+
+    private Entries withdrawal(Sealer sealer, Line line, Revision revision) {
+        return sealer.seal(List.of(Value.withdrawal(anna, 0, line, revision, Entries.NO_MARK)), dice);
+    }
+
+    /** An undated change, a counted one and an affirmation. */
+    private List<Entries> retiredChangesOf(Entries original) {
+        HandSealer hand = new HandSealer(day, anna, dice);
+        return List.of(
+                hand.undatedChange(plainBid(), slot(day, original), 0, Money.ZERO),
+                hand.undatedChange(plainBid(), slot(day, original), 2, Money.ZERO),
+                hand.affirmation(withdrawal(day, lineOf(day, original), now()), slot(day, original)));
+    }
+
+    /** Runs the day to its result. */
+    private List<Status> statuses(Entries... entries) {
+        run(65 * SECOND);
+        Results results = machines.getFirst().validator().orElseThrow().results();
+        Summary summary = results.published(day.auction()).orElseThrow().summary();
+        return Stream.of(entries)
+                .map(entry -> slot(day, entry))
+                .map(slot -> ((SlotFate.Included) results.fate(day.auction(), slot))
+                        .row()
+                        .under(summary, slot)
+                        .orElseThrow()
+                        .status())
+                .toList();
+    }
+
+    private static Line lineOf(Sealer sealer, Entries entry) {
+        return entry.line(0, slot(sealer, entry));
     }
 
     private static Digest slot(Sealer sealer, Entries entry) {

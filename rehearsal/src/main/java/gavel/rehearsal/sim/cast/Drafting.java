@@ -11,7 +11,7 @@ import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
 import gavel.protocol.bid.Sealer.Draft;
 import gavel.protocol.bid.Sealer.Value;
-import gavel.protocol.ledger.Listing;
+import gavel.protocol.Listing;
 import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.ArrayList;

@@ -1,4 +1,26 @@
+package gavel.rehearsal.sim.check;
 
+import gavel.protocol.Cluster;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Status;
+import gavel.rehearsal.sim.cast.Bid;
+import gavel.rehearsal.sim.cast.Sale;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** What an auction's rows and winners must be, worked out slowly from the cut and the amounts that bidders chose. */
 final class NaiveTally {
     /** One copy of an entry in the cut. */
     record Copy(Bid bid, Rank rank) {}
