@@ -1,7 +1,5 @@
 package gavel.rehearsal;
 
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.client.Reader;
@@ -12,6 +10,8 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
@@ -100,7 +100,14 @@ public final class Demo {
     private String place(Listing listing, Traders traders, Bid bid) {
         Sealer.Bidder bidder = traders.bidder(bid.account());
         Bidding bidding = observer.client().bidding(listing.id(cluster), listing.closeNs(), bidder.shard());
-        Sealer.Value value = Sealer.Value.bid(bidder, bid.lot(), Line.FIRST, Revision.at(Times.nowNs()), Entries.NO_MARK, new Money(bid.cents()), DEPOSIT);
+        Sealer.Value value = Sealer.Value.bid(
+                bidder,
+                bid.lot(),
+                Line.FIRST,
+                Revision.at(Times.nowNs()),
+                Entries.NO_MARK,
+                new Money(bid.cents()),
+                DEPOSIT);
         Entries sealed = bidding.sealer().seal(List.of(value), new SecureRandom());
         String body = HexFormat.of().formatHex(sealed.ciphertext(0).body(), 0, 6);
         return switch (await(bidding.send(sealed).getFirst())) {

@@ -1,8 +1,5 @@
 package gavel.node.warm;
 
-import java.util.ArrayList;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -16,12 +13,15 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

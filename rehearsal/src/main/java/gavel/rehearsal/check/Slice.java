@@ -1,13 +1,13 @@
 package gavel.rehearsal.check;
 
-import java.util.HashMap;
-import java.util.Map;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.LotRow;
 import gavel.rehearsal.workload.Workload;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**

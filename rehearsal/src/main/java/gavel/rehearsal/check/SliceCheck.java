@@ -206,8 +206,7 @@ public final class SliceCheck {
 
     private void checkStatuses(List<Traced> ofOneAccount) {
         AccountRow account = slice.account(ofOneAccount.getFirst().bid());
-        AccountModel model = new AccountModel(
-                account.funds(), ofOneAccount);
+        AccountModel model = new AccountModel(account.funds(), ofOneAccount);
         for (Traced traced : ofOneAccount) {
             Status expected = model.status(traced.bid());
             if (expected == Status.LOST && compete(traced, model.tieOrder(traced.bid()))) {
@@ -232,13 +231,7 @@ public final class SliceCheck {
                 Optional.of(new Sale(traced.history().slot(), slice.account(bid).name(), bid.amount())));
         if (bid.amount() >= Math.max(lot.reserve(), sale.map(Sale::price).orElse(0L))) {
             contenders.merge(
-                    lot.name(),
-                    new Contender(
-                            lot.name(),
-                            bid.row(),
-                            bid.amount(),
-                            tieOrder, named),
-                    Contender::better);
+                    lot.name(), new Contender(lot.name(), bid.row(), bid.amount(), tieOrder, named), Contender::better);
         }
         return named;
     }

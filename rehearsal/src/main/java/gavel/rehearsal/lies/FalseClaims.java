@@ -5,25 +5,15 @@ import gavel.core.lane.Inheritance;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.RecoveryMessage;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.BatchCertificate;
-import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
-import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Claim;
-import gavel.protocol.lane.LaneId;
-import gavel.protocol.lane.ReceiptHeader;
-import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
-import gavel.wire.Domain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -31,11 +21,9 @@ import java.util.function.BiConsumer;
  * clock.
  */
 final class FalseClaims implements Deceit {
-    
 
     private final Forger forger;
     private final Map<Digest, VoteCounter> counters = new HashMap<>();
-    
 
     FalseClaims(Forger forger) {
         this.forger = forger;
@@ -52,12 +40,12 @@ final class FalseClaims implements Deceit {
 
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
-        
-            onward.accept(
-                    to,
-                    message instanceof RecoveryMessage.Tell
-                            ? (Message) Records.rewrite(message, Inheritance.Memory.class, this::falsify)
-                            : message);
+
+        onward.accept(
+                to,
+                message instanceof RecoveryMessage.Tell
+                        ? (Message) Records.rewrite(message, Inheritance.Memory.class, this::falsify)
+                        : message);
     }
 
     private void claim(Digest auction, BatchCertificate certificate) {
@@ -84,5 +72,4 @@ final class FalseClaims implements Deceit {
         }
         return new Inheritance.Memory(memory.certificates(), claims, memory.promises(), Long.MAX_VALUE);
     }
-
 }

@@ -1,15 +1,15 @@
 package gavel.rehearsal.load;
 
-import gavel.client.Times;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Network;
+import gavel.client.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.rehearsal.check.Slice;
 import gavel.rehearsal.files.Words;
@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -121,7 +120,14 @@ public final class GreedyAccounts implements AutoCloseable {
             }
             List<Sealer.Value> values = random.ints(
                             count - entries.size(), 0, slice.workload().lots().size())
-                    .mapToObj(lot -> Sealer.Value.bid(bidder, lot, Line.numbered(++lines), Revision.at(Times.nowNs()), Entries.NO_MARK, new Money(1), Money.ZERO))
+                    .mapToObj(lot -> Sealer.Value.bid(
+                            bidder,
+                            lot,
+                            Line.numbered(++lines),
+                            Revision.at(Times.nowNs()),
+                            Entries.NO_MARK,
+                            new Money(1),
+                            Money.ZERO))
                     .toList();
             if (!values.isEmpty()) {
                 entries.add(bidding.sealer().seal(values, random));

@@ -127,7 +127,8 @@ public final class LoadHost implements AutoCloseable {
         identify();
         // From here on the clients open their spare connections.
         IntFunction<Bidding> biddings = biddings(auction, listing.closeNs());
-        SealedRows sealed = new SealedRows(new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources());
+        SealedRows sealed = new SealedRows(
+                new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources());
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
         try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);

@@ -1,38 +1,30 @@
 package gavel.rehearsal.load;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.TimeUnit;
-import gavel.rehearsal.lies.HandSealer;
-import gavel.protocol.bid.Sealer.Value;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import gavel.crypto.group.Element;
-import gavel.crypto.tdh2.Ciphertext;
-import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Labels;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
-import gavel.protocol.bid.Sealer.Draft;
+import gavel.protocol.bid.Sealer.Value;
+import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.BidRow.Flaw;
 import gavel.wire.Digest;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** A slice's rows as the bytes to send, flaws included. They are sealed in the background on every core, in order. */
 final class SealedRows {
@@ -153,7 +145,8 @@ final class SealedRows {
 
     private void keep(int position, Entries entry) {
         entries[position] = entry;
-        slots[position] = entry.slot(sealer.auction(), bidder(bids.get(position)).shard(), 0);
+        slots[position] =
+                entry.slot(sealer.auction(), bidder(bids.get(position)).shard(), 0);
     }
 
     private Bidder bidder(BidRow bid) {

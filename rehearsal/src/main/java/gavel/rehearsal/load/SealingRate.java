@@ -1,19 +1,18 @@
 package gavel.rehearsal.load;
 
-import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import gavel.crypto.group.Group;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Measures how many bids a second this machine seals. */
@@ -27,7 +26,8 @@ public final class SealingRate {
         Group.warmUp();
         Sealer sealer = new Sealer(cluster, Digest.ZERO);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(new SecureRandom()), 0);
-        List<Sealer.Value> values = Collections.nCopies(128, Sealer.Value.bid(bidder, 0, Line.FIRST, Revision.at(0), Entries.NO_MARK, Money.ZERO, Money.ZERO));
+        List<Sealer.Value> values = Collections.nCopies(
+                128, Sealer.Value.bid(bidder, 0, Line.FIRST, Revision.at(0), Entries.NO_MARK, Money.ZERO, Money.ZERO));
         sealFor(WARM_UP, sealer, values);
         long startNs = System.nanoTime();
         return sealFor(MEASURE, sealer, values) * 1e9 / (System.nanoTime() - startNs);

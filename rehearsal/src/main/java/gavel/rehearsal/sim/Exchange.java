@@ -1,9 +1,8 @@
 package gavel.rehearsal.sim;
 
-import gavel.crypto.sign.SigningKey;
-import gavel.rehearsal.sim.check.AuctionWatch;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
@@ -14,6 +13,7 @@ import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Market;
 import gavel.rehearsal.sim.cast.Sale;
 import gavel.rehearsal.sim.cast.Trader;
+import gavel.rehearsal.sim.check.AuctionWatch;
 import gavel.rehearsal.sim.check.Invariant;
 import gavel.rehearsal.sim.check.Witness;
 import gavel.rehearsal.sim.world.Agenda;

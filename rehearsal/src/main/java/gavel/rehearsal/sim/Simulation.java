@@ -174,7 +174,8 @@ public final class Simulation {
             exchange.meddle(
                     dice.nextBoolean()
                             ? startNs + dice.nextLong(SECOND)
-                            : firstCloseNs + dice.nextLong(-SECOND, SECOND), dice.chance(0.3) ? market.robbed() : dice.pick(market.traders()));
+                            : firstCloseNs + dice.nextLong(-SECOND, SECOND),
+                    dice.chance(0.3) ? market.robbed() : dice.pick(market.traders()));
         }
         return lastCloseNs;
     }
@@ -183,7 +184,8 @@ public final class Simulation {
         for (int left = READS; left > 0; left--) {
             List<Machine> shard = fleet.inShard(dice.nextInt(size.shards()));
             agenda.at(
-                    auction.sale().closesAtNs() + (dice.nextBoolean() ? -dice.spanNs(10, 2000) : dice.spanNs(10, 20_000)),
+                    auction.sale().closesAtNs()
+                            + (dice.nextBoolean() ? -dice.spanNs(10, 2000) : dice.spanNs(10, 20_000)),
                     () -> witness.readEntries(auction, shard));
         }
     }

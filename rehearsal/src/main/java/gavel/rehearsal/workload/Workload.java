@@ -1,6 +1,5 @@
 package gavel.rehearsal.workload;
 
-import java.util.concurrent.atomic.LongAdder;
 import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
@@ -15,9 +14,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** One auction day. The bids are streamed, because a large day's do not fit in a small machine. */
 public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bids bids, List<Fault> faults) {
@@ -106,7 +105,10 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                     bid.atMs(),
                     accounts.get(bid.account()).name(),
                     lots.get(bid.lot()).name(),
-                    bid.withdraws() ? null : bid.amount(), bid.deposit(), bid.flaw(), bid.line() == BidRow.OWN_LINE ? null : bid.line()));
+                    bid.withdraws() ? null : bid.amount(),
+                    bid.deposit(),
+                    bid.flaw(),
+                    bid.line() == BidRow.OWN_LINE ? null : bid.line()));
         }
     }
 
@@ -150,8 +152,6 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         private final Consumer<BidRow> each;
         private int lastAtMs = Integer.MIN_VALUE;
         private boolean seenOrdinary;
-
-        
 
         BidParser(Map<String, Integer> accounts, Map<String, Integer> lots, Consumer<BidRow> each) {
             this.accounts = accounts;

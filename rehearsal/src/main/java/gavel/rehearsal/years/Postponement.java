@@ -1,8 +1,5 @@
 package gavel.rehearsal.years;
 
-import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import static gavel.rehearsal.years.Years.requireSame;
 
 import gavel.client.Bidding;
@@ -15,6 +12,9 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Balance;
 import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.tally.Offer;
@@ -90,7 +90,14 @@ final class Postponement {
     private Fate bid(Listing listing, SigningKey key) {
         int shard = client.cluster().shardOf(NAME);
         Bidding bidding = client.bidding(listing.id(client.cluster()), listing.closeNs(), shard);
-        Sealer.Value value = Sealer.Value.bid(new Sealer.Bidder(key, shard), 0, Line.FIRST, Revision.at(Times.nowNs()), Entries.NO_MARK, PRICE, FUNDS);
+        Sealer.Value value = Sealer.Value.bid(
+                new Sealer.Bidder(key, shard),
+                0,
+                Line.FIRST,
+                Revision.at(Times.nowNs()),
+                Entries.NO_MARK,
+                PRICE,
+                FUNDS);
         return bidding.send(bidding.sealer().seal(List.of(value), random))
                 .getFirst()
                 .join();

@@ -13,6 +13,8 @@ import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.Blind;
@@ -24,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -108,7 +109,14 @@ class AllOrNoneTest {
         Entries bids = net.bid(
                 listing,
                 IntStream.range(0, BIDS)
-                        .mapToObj(i -> new Sealer.Draft(bidder, i % LOTS, new Money(i), Money.ZERO, Optional.empty()))
+                        .mapToObj(i -> Sealer.Value.bid(
+                                bidder,
+                                i % LOTS,
+                                Line.numbered(i + 1L),
+                                Revision.at(0),
+                                Entries.NO_MARK,
+                                new Money(i),
+                                Money.ZERO))
                         .toList());
         IntStream.range(0, BIDS).mapToObj(bids::ciphertext).forEach(sealed::add);
     }

@@ -18,6 +18,8 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchCertificate;
@@ -72,6 +74,7 @@ class SecrecyTest {
     private static final int FOURTEENTH = 14;
     private static final Money BID = new Money(0x1b1d_5ec4_e7a1_01L);
     private static final Money RESERVE = new Money(0x15e5_e47e_5ec4_02L);
+    private static final String REFERENCE = "north-peak-hedge";
     private static final Duration UNTIL_THE_CLOSE = Duration.ofHours(1);
     private static final ChunkId RESERVES = ChunkId.first(Optional.empty());
 
@@ -140,14 +143,26 @@ class SecrecyTest {
     /** The victim's bid leads a whole chunk and the reserve is one, so blinded shares of both are sent. */
     private void listAndBid() throws Exception {
         accomplice = net.enrol("accomplice");
-        var draft = new Sealer.Draft(net.enrol("victim"), 0, BID, Money.ZERO, Optional.empty());
+        Sealer.Bidder victim = net.enrol("victim");
         Listing listing = TappedCluster.listing("target", UNTIL_THE_CLOSE, 1);
         auction = listing.id(cluster);
         reserve = new Sealer(cluster, auction)
                 .reserves(List.of(RESERVE), new SecureRandom())
                 .getFirst();
         net.list(listing, List.of(reserve));
-        Entries bids = net.bid(listing, Collections.nCopies(RESERVES.end(), draft));
+        KeySecrets secrets = new KeySecrets(victim.key(), auction);
+        Entries bids = net.bid(
+                listing,
+                IntStream.range(0, RESERVES.end())
+                        .mapToObj(twin -> Sealer.Value.bid(
+                                victim,
+                                0,
+                                secrets.furtherLine(0, BID, REFERENCE, twin),
+                                Revision.at(0),
+                                secrets.mark(0, REFERENCE),
+                                BID,
+                                Money.ZERO))
+                        .toList());
         bid = bids.ciphertext(0);
         copy = bids.only(0).bytes();
         accomplice.key().verifyingKey().write(copy, Entries.KEY_AT);
@@ -320,14 +335,16 @@ class SecrecyTest {
 
     /** The folder has every validator's data and traffic, and the honest ones' logs. */
     private void assertNoAmountInAnyFileOrMetric() throws Exception {
-        List<String> forms = Stream.of(BID, RESERVE)
-                .flatMap(amount -> Stream.of(
-                        latin(Wire.encode(amount.cents())),
-                        latin(Wire.encode(Long.reverseBytes(amount.cents()))),
-                        Long.toHexString(amount.cents()),
-                        String.valueOf(amount.cents()),
-                        String.valueOf((double) amount.cents()),
-                        amount.toString()))
+        List<String> forms = Stream.concat(
+                        Stream.of(REFERENCE),
+                        Stream.of(BID, RESERVE)
+                                .flatMap(amount -> Stream.of(
+                                        latin(Wire.encode(amount.cents())),
+                                        latin(Wire.encode(Long.reverseBytes(amount.cents()))),
+                                        Long.toHexString(amount.cents()),
+                                        String.valueOf(amount.cents()),
+                                        String.valueOf((double) amount.cents()),
+                                        amount.toString())))
                 .toList();
         int withCiphertext = 0;
         for (Path file : Folders.walk(dir).stream().filter(Files::isRegularFile).toList()) {

@@ -168,9 +168,9 @@ final class TappedCluster implements AutoCloseable {
     }
 
     /** Places the bids, and returns them once each has a receipt. */
-    Entries bid(Listing listing, List<Sealer.Draft> drafts) {
+    Entries bid(Listing listing, List<Sealer.Value> values) {
         Bidding bidding = client.bidding(listing.id(cluster), listing.closeNs(), 0);
-        Entries bids = bidding.sealer().bids(drafts, random);
+        Entries bids = bidding.sealer().seal(values, random);
         assertThat(Futures.all(bidding.send(bids)).join()).hasOnlyElementsOfType(Fate.Acknowledged.class);
         return bids;
     }

@@ -1,16 +1,5 @@
 package gavel.rehearsal.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import gavel.rehearsal.lies.HandSealer;
-import gavel.core.tally.Results;
-import gavel.protocol.tally.SlotFate;
-import gavel.protocol.tally.Summary;
-import gavel.protocol.tally.Status;
-import gavel.protocol.bid.Sealer.Value;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,16 +12,24 @@ import gavel.core.lane.Sender;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
+import gavel.core.tally.Results;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.bid.Sealer.Value;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.log.OrderReply;
+import gavel.protocol.tally.SlotFate;
+import gavel.protocol.tally.Status;
+import gavel.protocol.tally.Summary;
+import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda;
@@ -50,9 +47,11 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What four real validators say against an entry, in simulated time. The last of them is the one that falls behind. */
 class RefusalsTest implements Machine.Operator {
@@ -152,8 +151,7 @@ class RefusalsTest implements Machine.Operator {
                 (_, to, message) -> to.peer().validator() == LAST
                         && (message instanceof LaneMessage.Tick || message instanceof LaneMessage.Batches),
                 true);
-        assertThat(send(1, next, withdrawal(next, lineOf(next, old), now())))
-                .isEqualTo("receipt");
+        assertThat(send(1, next, withdrawal(next, lineOf(next, old), now()))).isEqualTo("receipt");
         Entries fresh = bid(day, anna, FUNDS);
         assertThat(send(LAST, day, fresh)).isEqualTo("busy");
         agenda.after(SECOND, obstacle::remove);
@@ -455,7 +453,7 @@ class RefusalsTest implements Machine.Operator {
         return Stream.of(entries)
                 .map(entry -> slot(day, entry))
                 .map(slot -> ((SlotFate.Included) results.fate(day.auction(), slot))
-                        .row()
+                        .proof()
                         .under(summary, slot)
                         .orElseThrow()
                         .status())

@@ -1,7 +1,5 @@
 package gavel.rehearsal.sim;
 
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -13,6 +11,8 @@ import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.quorum.Checks;
@@ -31,7 +31,6 @@ import gavel.rehearsal.sim.world.Network;
 import gavel.rehearsal.sim.world.Scale;
 import gavel.rehearsal.sim.world.Weather;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -142,7 +141,15 @@ final class Rush implements SimulatedClient.Front {
         for (int i = 0; i < count; i++) {
             Entries entry = entries.only(i);
             int position = i;
- Bid bid = new Bid(sale.id(), 0, entry, true, true, Market.DEPOSIT.cents(), values.get(i).line(), revision.value());
+            Bid bid = new Bid(
+                    sale.id(),
+                    0,
+                    entry,
+                    true,
+                    true,
+                    Market.DEPOSIT.cents(),
+                    values.get(i).line(),
+                    revision.value());
             long dueNs = dice.nextLong(timeNs(fromMs), timeNs(-400));
             sent.add(new Sent(dueNs, Optional.empty()));
             agenda.at(dueNs, () -> {

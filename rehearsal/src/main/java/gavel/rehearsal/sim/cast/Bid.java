@@ -1,8 +1,8 @@
 package gavel.rehearsal.sim.cast;
 
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 
 /**
@@ -14,7 +14,15 @@ import gavel.wire.Digest;
  * @param cents what it opens to, or {@link Amounts#UNOPENABLE}
  * @param revision 0 in a plain bid, or {@link #RETIRED}
  */
-public record Bid(Digest auction, int shard, Entries entry, boolean signed, boolean proved, long cents, Line line, long revision) {
+public record Bid(
+        Digest auction,
+        int shard,
+        Entries entry,
+        boolean signed,
+        boolean proved,
+        long cents,
+        Line line,
+        long revision) {
     /** In place of the revision of an affirmation, or of a change with no date. */
     public static final long RETIRED = -1;
 

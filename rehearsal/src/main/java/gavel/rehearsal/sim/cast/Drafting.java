@@ -1,6 +1,7 @@
 package gavel.rehearsal.sim.cast;
 
 import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
@@ -11,7 +12,6 @@ import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
 import gavel.protocol.bid.Sealer.Draft;
 import gavel.protocol.bid.Sealer.Value;
-import gavel.protocol.Listing;
 import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.ArrayList;
@@ -72,7 +72,8 @@ final class Drafting {
         } else {
             boolean unchanged = kind > 1 && old.cents() != Amounts.UNOPENABLE;
             Money amount = unchanged ? new Money(old.cents()) : price();
-            Money deposit = unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
+            Money deposit =
+                    unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
             add(Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit));
         }
     }
@@ -95,7 +96,11 @@ final class Drafting {
                 bidders.add(bidders.get(target));
             }
             case 2 -> add(value, hand.copying(seal(value), anyCiphertext()), false);
-            case 3 -> add(value, hand.copying(seal(value), market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)), false);
+            case 3 ->
+                add(
+                        value,
+                        hand.copying(seal(value), market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)),
+                        false);
             case 4 -> addReplay(bidder);
             case 5 -> addRetired(hand, old);
             default -> add(value, hand.unopenable(seal(value)), true);
@@ -109,7 +114,8 @@ final class Drafting {
         for (int lot = 0; lot < prices.size(); lot++) {
             reserves.add(
                     dice.chance(0.05)
-                            ? new Sale.Reserve(market.anyEarlierCiphertext().orElseGet(this::anyCiphertext), Amounts.UNOPENABLE)
+                            ? new Sale.Reserve(
+                                    market.anyEarlierCiphertext().orElseGet(this::anyCiphertext), Amounts.UNOPENABLE)
                             : new Sale.Reserve(
                                     ciphertexts.get(lot), prices.get(lot).cents()));
         }
@@ -200,12 +206,24 @@ final class Drafting {
 
     private void add(Value value) {
         long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
-        add(value.bidder(), seal(value), value.amount().isPresent(), cents, value.line(), value.revision().value());
+        add(
+                value.bidder(),
+                seal(value),
+                value.amount().isPresent(),
+                cents,
+                value.line(),
+                value.revision().value());
     }
 
     /** With another ciphertext than the value's own. */
     private void add(Value value, Entries entry, boolean proved) {
-        add(value.bidder(), entry, proved, Amounts.UNOPENABLE, value.line(), value.revision().value());
+        add(
+                value.bidder(),
+                entry,
+                proved,
+                Amounts.UNOPENABLE,
+                value.line(),
+                value.revision().value());
     }
 
     private void add(Bidder bidder, Entries entry, boolean proved, long cents, Line line, long revision) {

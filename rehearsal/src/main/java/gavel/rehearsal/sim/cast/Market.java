@@ -1,34 +1,24 @@
 package gavel.rehearsal.sim.cast;
 
-import java.util.stream.Stream;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;
-import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Amounts;
-import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Labels;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
-import gavel.protocol.bid.Sealer.Draft;
 import gavel.rehearsal.sim.world.Agenda;
 import gavel.rehearsal.sim.world.Dice;
-import gavel.wire.Digest;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Invents a day's traders, auctions and bids. */
 public final class Market {
     /** Above every ordinary amount, and itself never an amount. */
     public static final Money DEPOSIT = new Money((1L << 44) + 1);
-
-    
 
     private final Cluster cluster;
     private final Dice dice;
@@ -48,7 +38,12 @@ public final class Market {
     /** A trader that has no part in any auction so far. */
     public Trader newcomer() {
         String account = "trader-" + traders.size() + "-" + dice.nextInt(1000);
-        return new Trader(account, cluster.shardOf(account), SigningKey.generate(dice), SigningKey.generate(dice), SigningKey.generate(dice));
+        return new Trader(
+                account,
+                cluster.shardOf(account),
+                SigningKey.generate(dice),
+                SigningKey.generate(dice),
+                SigningKey.generate(dice));
     }
 
     public List<Trader> traders() {
@@ -103,7 +98,8 @@ public final class Market {
     Optional<Ciphertext> anyEarlierCiphertext() {
         List<Ciphertext> all = Stream.concat(
                         earlierBids().filter(Bid::proved).map(bid -> bid.entry().ciphertext(0)),
-                        earlier.stream().flatMap(sale -> sale.reserves().stream().map(Sale.Reserve::sealed)))
+                        earlier.stream()
+                                .flatMap(sale -> sale.reserves().stream().map(Sale.Reserve::sealed)))
                 .toList();
         return dice.some(all, 1).stream().findFirst();
     }

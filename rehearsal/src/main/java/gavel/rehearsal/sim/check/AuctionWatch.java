@@ -1,13 +1,13 @@
 package gavel.rehearsal.sim.check;
 
+import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
 import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
-import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
-import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
 import static gavel.rehearsal.sim.check.Invariant.RANKS_FOLLOW_TIME;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
 import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
+import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
 import gavel.core.message.LaneMessage;

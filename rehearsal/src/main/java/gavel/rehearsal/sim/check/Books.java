@@ -1,12 +1,11 @@
 package gavel.rehearsal.sim.check;
 
-import java.util.function.Predicate;
-import gavel.protocol.tally.Status;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The accounts, kept the naive way from the orders that the log applied. It shares no code with the ledger. */

@@ -9,7 +9,6 @@ import gavel.core.Validator;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Command;
-import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
@@ -142,9 +141,9 @@ final class LogWatch {
             }
             case Command.Close close ->
                 unsettled(close.auction()).ifPresent(auction -> {
- books.cut(closeNs(close.auction()));
- auction.cut(close.shard(), close.cut(cluster));
- });
+                    books.cut(closeNs(close.auction()));
+                    auction.cut(close.shard(), close.cut(cluster));
+                });
             case Command.Settle(var settlement) ->
                 unsettled(settlement.auction()).ifPresent(auction -> {
                     auction.settle(settlement.result().result())
