@@ -52,7 +52,7 @@ final class OpenBook {
     /** For each bid, its entries with the highest revision. Of several, the one that was stamped first counts. */
     List<List<Entry>> latest(Client client, AuctionInfo auction) {
         Entries all = keys.stream()
-                .map(key -> Futures.await(client.reader().searchEntries(auction.id(), account, key, List.of())))
+                .map(key -> Futures.await(client.reader().entries(auction, account, key, List.of(), Futures.PATIENCE)))
                 .filter(found -> found.shortfall().isEmpty())
                 .findFirst()
                 .orElseThrow()

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 final class Weather implements SocketWatcher {
     private static final String ENTRIES = "/entries";
     private static final String RECEIPTS = "/receipts";
-    private static final String COMPARISONS = "/own-entries";
+    private static final String COMPARISONS = "/account-entries";
 
     private volatile Predicate<Incoming> fails = _ -> false;
     private volatile boolean hidesReceipts;

@@ -29,7 +29,7 @@ class WrongClockTest extends Market {
         long byOwnClockSoon =
                 Change.revisionAt(Times.nowNs() + Duration.ofMinutes(1).toNanos());
         withCluster(client -> {
-            Futures.await(client.clock().aheadNs());
+            Futures.await(client.clock().estimateNs());
             Bids bids = new Trader(client, AccountFolder.open(folder.resolve(name))).bids(auction());
             return weather.withoutQuorum(() -> bids.replace("north", new Money(19_000), Optional.empty(), false));
         });
@@ -37,7 +37,7 @@ class WrongClockTest extends Market {
 
         weather.advanceClocks(Duration.ofMinutes(3));
         withCluster(client -> {
-            Futures.await(client.clock().aheadNs());
+            Futures.await(client.clock().estimateNs());
             return new Trader(client, AccountFolder.open(standby))
                     .bids(auction())
                     .withdraw("north");

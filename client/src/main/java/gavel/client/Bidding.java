@@ -8,6 +8,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
@@ -49,9 +50,20 @@ public final class Bidding {
         links.loop().execute(() -> links.expect(closeNs));
     }
 
-    /** Seals on this machine. Store what it makes before sending it, and after a crash send the same bytes. */
+    /**
+     * Seals on this machine. Store what it makes before sending it, and after a crash send the same bytes. Give the values
+     * of lines a {@link #revision}.
+     */
     public Sealer sealer() {
         return new Sealer(client.cluster(), auction);
+    }
+
+    /**
+     * The revision for an instruction that is given now, by the validators' time. Raise it {@link Revision#above above}
+     * those that its line already has. It fails without a quorum, unless one has given its time in the last minute.
+     */
+    public CompletableFuture<Revision> revision() {
+        return Futures.map(client.clock().readNs(), Revision::at);
     }
 
     /**
@@ -59,10 +71,19 @@ public final class Bidding {
      * Sending the same bytes again is harmless, and gives a receipt again.
      */
     public List<CompletableFuture<Fate>> send(Entries entries) {
+        return send(entries, false);
+    }
+
+    /** The same for new values of lines that have a bid. These take turns with the account's first bids, however many wait. */
+    public List<CompletableFuture<Fate>> sendChanges(Entries entries) {
+        return send(entries, true);
+    }
+
+    private List<CompletableFuture<Fate>> send(Entries entries, boolean changes) {
         List<Parcel> parcels = new ArrayList<>(entries.count());
         List<CompletableFuture<Fate>> fates = new ArrayList<>(entries.count());
         for (int i = 0; i < entries.count(); i++) {
-            parcels.add(new Parcel(entries, i));
+            parcels.add(new Parcel(entries, i, changes));
             fates.add(parcels.getLast().fate());
         }
         if (parcels.size() >= Delivery.BURST) {

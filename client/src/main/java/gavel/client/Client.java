@@ -7,12 +7,14 @@ import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Pass;
 import gavel.wire.Digest;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * One party's own connections to the cluster. It is thread-safe and no method blocks. Futures complete on the library's
@@ -120,10 +122,24 @@ public final class Client implements AutoCloseable {
         return reply;
     }
 
+    /**
+     * Makes an inquiry that needs a pass. Validators take a pass only near their own time, so if they refuse its date, it
+     * asks them the time and inquires again.
+     */
+    <T> CompletableFuture<T> withPass(Call call, SigningKey key, Function<Call, CompletableFuture<T>> inquiry) {
+        Function<Long, CompletableFuture<T>> dated = nowNs ->
+                inquiry.apply(call.authorized(Pass.sign(cluster(), key, nowNs).header()));
+        return Futures.orElse(
+                dated.apply(clock.guessNs()),
+                failure -> failure instanceof ClusterException it && it.isAboutPass(),
+                () -> Futures.then(clock.estimateAgainNs(), dated));
+    }
+
     Links links(int shard) {
         Objects.checkIndex(shard, cluster().shards());
         return links.computeIfAbsent(
-                shard, _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed));
+                shard,
+                _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed, clock::guessNs));
     }
 
     void countAnswerWithoutQuorum() {

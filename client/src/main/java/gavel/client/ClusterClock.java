@@ -1,83 +1,111 @@
 package gavel.client;
 
+import gavel.client.ClockReading.Moment;
+import gavel.client.ClockReading.Sample;
 import gavel.client.net.Call;
+import gavel.protocol.Cluster;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import java.time.Duration;
-import java.util.LongSummaryStatistics;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * How far the validators' clocks are ahead of this machine's. It is the least difference that all of 2q - n answers bear
- * out, so liars can hide that this machine's clock is wrong, and cannot make a right one seem so. Thread-safe.
+ * The validators' time, which this machine's own clock need not be near. Every read of an account's entries brings a new
+ * reading, so a trader seldom has to ask for one. Thread-safe.
+ *
+ * <p>Changes are dated by a time that is known to have passed, which takes a quorum's answers. An estimate takes 2q - n,
+ * whose liars can hide that this machine's clock is wrong, and cannot make a right one seem so.
  */
 public final class ClusterClock {
     private static final Duration FRESH = Duration.ofMinutes(1);
-    private static final Duration BRIEF = Duration.ofMillis(250);
-
-    /** The wall clock has been set, or the machine has slept, if it has moved so far against the monotonic one. */
-    private static final Duration STEP = Duration.ofMillis(100);
-
-    private record Reading(long aheadNs, long wallNs, long monotonicNs) {
-        long ageNs() {
-            return System.nanoTime() - monotonicNs;
-        }
-
-        boolean holds() {
-            return Math.abs(Times.nowNs() - wallNs - ageNs()) < STEP.toNanos();
-        }
-    }
-
-    /** The least and the most that one validator can be ahead, given the time that its answer took. */
-    private record Bounds(long leastNs, long mostNs) {}
 
     private final Client client;
-    private volatile @Nullable Reading last;
-    private CompletableFuture<Reading> asked = CompletableFuture.completedFuture(new Reading(0, 0, 0));
+    private final Cluster cluster;
+    private volatile Optional<ClockReading> latest = Optional.empty();
+    private volatile Optional<ClockReading> ofQuorum = Optional.empty();
 
     ClusterClock(Client client) {
         this.client = client;
+        this.cluster = client.cluster();
     }
 
-    /** Asks, unless it has a fresh answer. It fails if too few validators answer. */
-    public synchronized CompletableFuture<Long> aheadNs() {
-        Reading known = last;
-        if (known != null && known.holds() && known.ageNs() < FRESH.toNanos()) {
-            return CompletableFuture.completedFuture(known.aheadNs());
+    /** The latest time known to have passed. It asks a quorum unless one has answered in the last minute, and fails without one. */
+    public CompletableFuture<Long> readNs() {
+        return Futures.map(freshOr(ofQuorum, cluster.quorum()), reading -> {
+            if (reading.size() < cluster.quorum()) {
+                throw new ClusterException(
+                        false,
+                        "%d validators must give their time, and %d did".formatted(cluster.quorum(), reading.size()));
+            }
+            return reading.passedNs(Moment.now());
+        });
+    }
+
+    /** A quorum's last reading plus the time since. It is empty if there is none, or if the machine may have slept since. */
+    public OptionalLong runningNs() {
+        return passedNs(ofQuorum.filter(reading -> reading.isRunning(Moment.now())));
+    }
+
+    /** The same even after a sleep. That time has passed, but perhaps long ago. */
+    public OptionalLong passedNs() {
+        return passedNs(ofQuorum);
+    }
+
+    /** The time to show to a person. It asks unless it has a reading of the last minute, and fails if too few answer. */
+    public CompletableFuture<Long> estimateNs() {
+        return Futures.map(freshOr(latest, cluster.overlap()), reading -> reading.estimateNs(Moment.now()));
+    }
+
+    /** Says which validators' clocks were far from the others' at the last reading, if any were. Such a one gives no receipts. */
+    public Optional<String> strays() {
+        return latest.flatMap(reading -> reading.strays(Moment.now()));
+    }
+
+    /** The estimate without asking, which is this machine's time until there is a reading. */
+    long guessNs() {
+        Moment now = Moment.now();
+        return latest.map(reading -> reading.estimateNs(now)).orElse(now.wallNs());
+    }
+
+    /** A new estimate from as many as a quorum, for when the guess has been found wrong. */
+    CompletableFuture<Long> estimateAgainNs() {
+        return Futures.map(ask(cluster.quorum()), reading -> reading.estimateNs(Moment.now()));
+    }
+
+    /** Keeps the clocks of at least 2q - n validators. */
+    ClockReading take(List<Sample> samples, Moment began) {
+        ClockReading reading = new ClockReading(samples, cluster.overlap(), began);
+        latest = Optional.of(reading);
+        if (samples.size() >= cluster.quorum()) {
+            ofQuorum = Optional.of(reading);
         }
-        if (asked.isDone()) {
-            asked = ask();
-        }
-        return asked.thenApply(Reading::aheadNs);
+        return reading;
     }
 
-    /** For what must not wait. It takes an old answer if it has one, and is empty unless the first comes quickly. */
-    public CompletableFuture<Optional<Long>> aheadNsSoon() {
-        CompletableFuture<Long> next = aheadNs();
-        Reading known = last;
-        return known != null && known.holds()
-                ? CompletableFuture.completedFuture(Optional.of(known.aheadNs()))
-                : next.handle((aheadNs, _) -> Optional.ofNullable(aheadNs))
-                        .completeOnTimeout(Optional.empty(), BRIEF.toMillis(), TimeUnit.MILLISECONDS);
+    private static OptionalLong passedNs(Optional<ClockReading> reading) {
+        return reading.stream().mapToLong(it -> it.passedNs(Moment.now())).findAny();
     }
 
-    private CompletableFuture<Reading> ask() {
-        long wallNs = Times.nowNs();
-        long monotonicNs = System.nanoTime();
-        return new Inquiry<Bounds>(client, 0, Call.get(Urls.STATUS), reply -> {
-                    long mostNs = Math.max(0, reply.as(Status.class).clockNs()) - wallNs;
-                    return new Bounds(mostNs - (System.nanoTime() - monotonicNs), mostNs);
-                })
-                .agreed(_ -> true)
-                .thenApply(answers -> {
-                    LongSummaryStatistics ends = new LongSummaryStatistics();
-                    answers.forEach(bounds -> ends.accept(Math.clamp(0, bounds.leastNs(), bounds.mostNs())));
-                    Reading reading = new Reading(Math.clamp(0, ends.getMin(), ends.getMax()), wallNs, monotonicNs);
-                    last = reading;
-                    return reading;
-                });
+    private CompletableFuture<ClockReading> freshOr(Optional<ClockReading> known, int validators) {
+        Moment now = Moment.now();
+        return known.filter(
+                        reading -> reading.isRunning(now) && reading.age(now).compareTo(FRESH) < 0)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> ask(validators));
+    }
+
+    /** Makes do with 2q - n, if no more answer. */
+    private CompletableFuture<ClockReading> ask(int validators) {
+        Moment began = Moment.now();
+        Inquiry<Sample> inquiry = new Inquiry<>(
+                client,
+                0,
+                Call.get(Urls.STATUS),
+                (validator, reply) -> new Sample(
+                        validator, reply.as(Status.class).clockNs(), began.stopwatchNs(), System.nanoTime()));
+        return Futures.map(inquiry.ofAtLeast(validators).makingDo().agreed(_ -> true), samples -> take(samples, began));
     }
 }

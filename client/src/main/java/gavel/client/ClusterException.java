@@ -5,10 +5,21 @@ public final class ClusterException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final boolean refusal;
+    private final boolean aboutPass;
 
     public ClusterException(boolean refusal, String message) {
+        this(refusal, false, message);
+    }
+
+    ClusterException(boolean refusal, boolean aboutPass, String message) {
         super(message);
         this.refusal = refusal;
+        this.aboutPass = aboutPass;
+    }
+
+    /** Whether validators refused the pass itself, and not what it asked for. */
+    boolean isAboutPass() {
+        return aboutPass;
     }
 
     /** True if enough validators refused alike. Otherwise too few answered, and trying again may work. */

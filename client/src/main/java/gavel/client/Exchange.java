@@ -7,7 +7,6 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Instruction;
@@ -220,9 +219,8 @@ public final class Exchange {
     }
 
     private <T> CompletableFuture<T> ask(String url, Class<T> type) {
-        Call call =
-                Call.get(url).authorized(Pass.sign(cluster, key, Times.nowNs()).header());
-        return new Inquiry<>(client, 0, call, reply -> reply.as(type)).agreed();
+        return client.withPass(
+                Call.get(url), key, call -> new Inquiry<>(client, 0, call, reply -> reply.as(type)).agreed());
     }
 
     private Order sign(Order.Content content) {

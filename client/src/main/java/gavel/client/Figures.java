@@ -20,8 +20,13 @@ record Figures<T extends Comparable<T>>(List<T> figures, int overlap) {
         return figures.get(figures.size() - overlap);
     }
 
+    /** The least that some honest validator's view does not exceed. */
+    T notExceeded() {
+        return figures.get(overlap - 1);
+    }
+
     /** Whether some honest validator's view is also no more than {@link #reached}, so that liars have not lowered it. */
     boolean isBetweenHonestViews() {
-        return figures.get(overlap - 1).compareTo(reached()) <= 0;
+        return notExceeded().compareTo(reached()) <= 0;
     }
 }

@@ -1,11 +1,33 @@
 package gavel.client;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 
 /**
- * What validators have shown of an account's entries.
+ * What validators have shown of an account's entries in one auction.
  *
+ * @param entries each is signed by one of the account's keys
+ * @param voided the keys whose entries a revocation or a suspension has put out of the auction
+ * @param taken the key that the auction takes from the account, unless it takes none or too few have said
+ * @param hasLines false if the auction was listed before 4.0.0, so that its entries follow the rules of that time
+ * @param timeNs the latest time known to have passed by the validators' clocks, if a quorum answered
  * @param shortfall present unless a quorum answered, in which case there may be more
  */
-public record FoundEntries(Entries entries, Optional<ClusterException> shortfall) {}
+public record FoundEntries(
+        Entries entries,
+        Set<VerifyingKey> voided,
+        Optional<VerifyingKey> taken,
+        boolean hasLines,
+        OptionalLong timeNs,
+        Optional<ClusterException> shortfall) {
+    /** Throws the shortfall, if there is one. */
+    public FoundEntries complete() {
+        if (shortfall.isPresent()) {
+            throw shortfall.get();
+        }
+        return this;
+    }
+}

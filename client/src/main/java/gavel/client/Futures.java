@@ -8,6 +8,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What {@link CompletableFuture} lacks. */
 public final class Futures {
@@ -61,6 +63,16 @@ public final class Futures {
             source.cancel(false);
             var _ = started.thenAccept(second -> second.cancel(false));
         });
+        return result;
+    }
+
+    /** The result of {@code source}, or of {@code other} if it fails so. Cancelling the result cancels both. */
+    static <T> CompletableFuture<T> orElse(
+            CompletableFuture<T> source, Predicate<Throwable> failure, Supplier<CompletableFuture<T>> other) {
+        CompletableFuture<T> result = then(
+                source.handle((_, error) -> error != null && failure.test(cause(error))),
+                failed -> failed ? other.get() : source);
+        var _ = result.whenComplete((_, _) -> source.cancel(false));
         return result;
     }
 

@@ -6,6 +6,7 @@ import gavel.client.net.Reply;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,7 +50,7 @@ final class Inquiry<T> {
         ClusterException explain() {
             return unsure
                     ? new ClusterException(false, detail + ", as far as validators that hear no quorum know")
-                    : new ClusterException(true, detail);
+                    : new ClusterException(true, status == HttpURLConnection.HTTP_UNAUTHORIZED, detail);
         }
     }
 
@@ -62,6 +63,7 @@ final class Inquiry<T> {
     private Function<T, ?> claim = _ -> true;
     private Optional<Predicate<T>> isProof = Optional.empty();
     private Predicate<List<T>> suffice = _ -> true;
+    private int fewest;
     private boolean makingDo;
     private boolean polling;
     private long lateFromNs = Long.MAX_VALUE;
@@ -101,6 +103,7 @@ final class Inquiry<T> {
         this.client = client;
         this.links = client.links(shard);
         this.overlap = client.cluster().overlap();
+        this.fewest = overlap;
         this.call = call;
         this.read = read;
     }
@@ -134,6 +137,12 @@ final class Inquiry<T> {
         return this;
     }
 
+    /** Asks so many validators at once, and others until so many agree. */
+    Inquiry<T> ofAtLeast(int validators) {
+        this.fewest = validators;
+        return until(answers -> answers.size() >= validators);
+    }
+
     /** Takes 2q - n answers that agree but do not suffice, once there is nobody left to ask. */
     Inquiry<T> makingDo() {
         makingDo = true;
@@ -165,7 +174,7 @@ final class Inquiry<T> {
         List<T> current = most(round.current);
         int agreeing = current.size();
         int refusing = round.refusals.values().stream().max(Integer::compare).orElse(0);
-        int needed = agreeing < overlap ? overlap : 2 * overlap - 1;
+        int needed = agreeing < fewest ? fewest : 2 * overlap - 1;
         int wanted = isProof.isPresent() && round.heard <= 1 && agreeing == 0
                 ? atOnce
                 : Math.max(atOnce, needed - Math.max(agreeing, refusing));
@@ -200,7 +209,7 @@ final class Inquiry<T> {
     }
 
     private void widenIfLate() {
-        if (Times.nowNs() >= lateFromNs) {
+        if (links.wallNs() >= lateFromNs) {
             atOnce = Math.min(
                     atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
         }

@@ -11,11 +11,9 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.api.Limits;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
@@ -28,6 +26,7 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -80,9 +79,9 @@ public final class Reader {
                 .agreed(_ -> true);
     }
 
-    /** The time by the validators' clocks, as {@link ClusterClock} has it. */
+    /** The time by the validators' clocks, as {@link ClusterClock#estimateNs} has it. */
     public CompletableFuture<Long> clockNs() {
-        return Futures.map(client.clock().aheadNs(), aheadNs -> Times.nowNs() + aheadNs);
+        return client.clock().estimateNs();
     }
 
     /** The cluster that this one has handed over to, if it has. */
@@ -258,7 +257,7 @@ public final class Reader {
                 .filter(info -> info.id().equals(auction))
                 .mapToLong(AuctionInfo::closeNs)
                 .findAny()
-                .orElseGet(Times::nowNs);
+                .orElseGet(client.clock()::guessNs);
     }
 
     /** One lot's whole revealed set, in rank order. */
@@ -305,36 +304,30 @@ public final class Reader {
     }
 
     /**
-     * The account's entries in an auction, before or after its close, whose slots are not among {@code knownSlots}. They
-     * include each that had a receipt when this was called, and may include some that will never count. It takes q
-     * validators.
+     * The account's entries in an auction, before or after its close, whose slots are not among {@code knownSlots}, and the
+     * validators' time. If a quorum answers, they include each that had a receipt when this was called, and may include
+     * some that will never count. The future does not fail: what it gives says if there was no quorum.
      *
-     * @param key the one that the account bids with in that auction
+     * @param key the account's present one, or the one that the auction takes
+     * @param patience after so long it gives what it has been shown
      */
-    public CompletableFuture<Entries> unknownEntries(
-            Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return searchEntries(auction, account, key, knownSlots).thenApply(found -> {
-            if (found.shortfall().isPresent()) {
-                throw found.shortfall().get();
-            }
-            return found.entries();
-        });
-    }
-
-    /** The same, but without q validators' answers it gives what the others have shown, and says so. */
-    public CompletableFuture<FoundEntries> searchEntries(
-            Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).start();
-    }
-
-    /** Whether one validator shows an entry of the account that is not among these. A liar can hide one, and forge none. */
-    public CompletableFuture<Boolean> hasOtherEntries(
-            int validator, Digest auction, String account, SigningKey key, Collection<Digest> knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots).findsAnyAt(validator);
+    public CompletableFuture<FoundEntries> entries(
+            AuctionInfo auction, String account, SigningKey key, Collection<Digest> knownSlots, Duration patience) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, cluster.overlap())
+                .start(patience);
     }
 
     /**
-     * One account. {@code key} is its present one, or the exchange's. What is held lies between honest validators' views.
+     * Whether one validator shows an entry of the account that is not among these. That is its word alone, and so only a
+     * cheap hint that {@link #entries} is worth a call.
+     */
+    public CompletableFuture<Boolean> hasOtherEntries(
+            int validator, AuctionInfo auction, String account, SigningKey key, Collection<Digest> knownSlots) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, 1).findsAnyAt(validator);
+    }
+
+    /**
+     * One account. {@code key} is its present one, one that an unsettled auction takes, or the exchange's. What is held lies between honest validators' views.
      * If too few answer to show that, it may be lower but never higher, which would stop the trader's bids at the check
      * of funds.
      */
@@ -348,12 +341,16 @@ public final class Reader {
     }
 
     private CompletableFuture<AccountInfo> account(String account, SigningKey key, String query) {
-        Call call = signed(Urls.account(Names.check("account", account)) + query, key);
+        Call call = Call.get(Urls.account(Names.check("account", account)) + query);
         return Futures.map(
-                ask(cluster.shardOf(account), call, AccountInfo.class)
-                        .until(views -> held(views, AccountInfo::balance).isBetweenHonestViews())
-                        .makingDo()
-                        .agreed(info -> withHeld(info, Money.ZERO)),
+                client.withPass(
+                        call,
+                        key,
+                        signed -> ask(cluster.shardOf(account), signed, AccountInfo.class)
+                                .until(views ->
+                                        held(views, AccountInfo::balance).isBetweenHonestViews())
+                                .makingDo()
+                                .agreed(info -> withHeld(info, Money.ZERO))),
                 views -> withHeld(
                         views.getFirst(), held(views, AccountInfo::balance).reached()));
     }
@@ -387,7 +384,8 @@ public final class Reader {
 
     private CompletableFuture<List<Balance>> balances(SigningKey exchange, String query, int shard) {
         return Paging.list(
-                from -> balances(shard, signed(Urls.ACCOUNTS + "?from=" + from + query, exchange)),
+                from -> client.withPass(
+                        Call.get(Urls.ACCOUNTS + "?from=" + from + query), exchange, call -> balances(shard, call)),
                 Replies.Balances::balances,
                 Replies.Balances::next);
     }
@@ -451,10 +449,6 @@ public final class Reader {
     private CertifiedResult result(Digest auction, Reply reply) {
         CertifiedResult result = reply.as(CertifiedResult.class);
         return verified(result, result.auction().equals(auction) && result.verify(cluster));
-    }
-
-    private Call signed(String url, SigningKey key) {
-        return Call.get(url).authorized(Pass.sign(cluster, key, Times.nowNs()).header());
     }
 
     private <T> Inquiry<T> ask(int shard, Call call, Class<T> type) {

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.ScriptedCluster.Asked;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotMarks;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +30,8 @@ import org.junit.jupiter.api.Test;
 class EntrySearchTest extends OnScriptedCluster {
     private static final SigningKey KEY = SigningKey.generate(new Random(1));
     private static final Digest AUCTION = new Digest(1, 2, 3, 4);
+    private static final AuctionInfo OPEN = new AuctionInfo(AUCTION, "day", 0, 1, Stage.OPEN, Optional.empty());
+    private static final AuctionKeys KEYS = new AuctionKeys(KEY.verifyingKey(), List.of(), false);
 
     @Test
     void oneHolderInAQuorumIsEnoughAndAllPagesAreUnited() {
@@ -42,9 +49,9 @@ class EntrySearchTest extends OnScriptedCluster {
         Entries real = entry(KEY, 2);
         servers.script = asked -> {
             switch (asked.turn()) {
-                case 0 -> asked.reply(new Replies.OwnEntries(new byte[0], new Entries(forged), false));
-                case 1 -> asked.reply(new Replies.OwnEntries(new byte[0], anothers, false));
-                case 2 -> asked.reply(new Replies.OwnEntries(new byte[0], Entries.NONE, true));
+                case 0 -> asked.reply(page(new Entries(forged), false));
+                case 1 -> asked.reply(page(anothers, false));
+                case 2 -> asked.reply(page(Entries.NONE, true));
                 default -> answer(asked, List.of(), List.of(real));
             }
         };
@@ -70,12 +77,10 @@ class EntrySearchTest extends OnScriptedCluster {
         Entries real = entry(KEY, 1);
         IntStream.rangeClosed(ScriptedCluster.QUORUM, ScriptedCluster.SIZE).forEach(servers::stop);
         servers.script = asked -> answer(asked, List.of(), asked.validator() == 1 ? List.of(real) : List.of());
-        FoundEntries found = network.client()
-                .reader()
-                .searchEntries(AUCTION, "anna", KEY, List.of())
-                .join();
+        FoundEntries found = read(network.client(), List.of());
         assertThat(found.entries()).isEqualTo(real);
         assertThat(found.shortfall()).isPresent();
+        assertThat(found.timeNs()).isEmpty();
     }
 
     @Test
@@ -106,8 +111,18 @@ class EntrySearchTest extends OnScriptedCluster {
     }
 
     private List<Entries> search(List<Digest> known) {
-        Entries found = Futures.await(network.client().reader().unknownEntries(AUCTION, "anna", KEY, known));
+        Entries found = read(network.client(), known).complete().entries();
         return IntStream.range(0, found.count()).mapToObj(found::only).toList();
+    }
+
+    private static FoundEntries read(Client client, List<Digest> known) {
+        return client.reader()
+                .entries(OPEN, "anna", KEY, known, Futures.PATIENCE)
+                .join();
+    }
+
+    private static Replies.OwnEntries page(Entries entries, boolean more) {
+        return new Replies.OwnEntries(Times.nowNs(), true, KEYS, new byte[0], entries, more);
     }
 
     /** As an honest validator whose pages hold one entry. It holds {@code entries}, and more with {@code slots}. */
@@ -121,21 +136,27 @@ class EntrySearchTest extends OnScriptedCluster {
             SlotMarks held =
                     new SlotMarks(Stream.concat(slots.stream(), entries.stream().map(EntrySearchTest::slot))
                             .mapToLong(SlotMarks::mark));
-            asked.reply(new Replies.OwnEntries(held.sums(body.salt()), Entries.NONE, false));
+            asked.reply(new Replies.OwnEntries(Times.nowNs(), true, KEYS, held.sums(body.salt()), Entries.NONE, false));
         } else {
             SlotMarks known = SlotMarks.decode(body.known());
             List<Entries> unknown = entries.stream()
                     .filter(entry -> groups.get(SlotMarks.group(SlotMarks.mark(slot(entry)))))
                     .filter(entry -> !known.has(SlotMarks.mark(slot(entry))))
                     .toList();
-            asked.reply(new Replies.OwnEntries(
-                    new byte[0], unknown.stream().findFirst().orElse(Entries.NONE), unknown.size() > 1));
+            asked.reply(page(unknown.stream().findFirst().orElse(Entries.NONE), unknown.size() > 1));
         }
     }
 
     private Entries entry(SigningKey key, int revision) {
         return new Sealer(servers.cluster, AUCTION)
-                .withdrawal(new Sealer.Bidder(key, 0), 0, new Change(AUCTION, revision));
+                .seal(
+                        List.of(Sealer.Value.withdrawal(
+                                new Sealer.Bidder(key, 0),
+                                0,
+                                Line.FIRST,
+                                new Revision(Revision.LEAST + revision),
+                                Entries.NO_MARK)),
+                        new Random(revision));
     }
 
     private static Digest slot(Entries entry) {

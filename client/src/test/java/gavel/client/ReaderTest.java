@@ -75,8 +75,6 @@ class ReaderTest extends OnScriptedCluster {
             long aheadNs = asked.turn() < LIARS ? Duration.ofHours(hours).toNanos() : 0;
             asked.reply(new Status(servers.cluster.id(), 1, 0, Times.nowNs() + aheadNs, true, List.of(), 0, 0));
         };
-        assertThat(Duration.ofNanos(network.client().clock().aheadNs().join()).abs())
-                .isLessThan(Duration.ofMinutes(30));
         assertThat(Duration.ofNanos(reader.clockNs().join() - Times.nowNs()).abs())
                 .isLessThan(Duration.ofMinutes(30));
     }

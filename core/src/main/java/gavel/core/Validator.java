@@ -140,6 +140,11 @@ public final class Validator {
                                 && !results.hasRows(run.auction().id()));
     }
 
+    /** Whether it has got back every batch of this unsettled auction that it may have voted for before this start. */
+    public boolean holdsAllVotedFor(Digest auction) {
+        return run(auction).orElseThrow().lanes().inheritance().holdsAllVotedFor();
+    }
+
     /** Whether it has yet to get back the batches of this cancelled auction. */
     public boolean isCopying(Digest auction) {
         return cancelled.isCopying(auction);

@@ -91,7 +91,7 @@ final class Desk {
         this.auctions = auctions;
         this.watch = new QuorumWatch(client.reader(), client.cluster().shardOf(trader.name()));
         trader.warmUp();
-        var _ = client.clock().aheadNs();
+        var _ = client.clock().estimateNs();
     }
 
     Heard heard() {

@@ -96,7 +96,7 @@ abstract class Changing extends TraderAction {
     @Override
     protected final Exit run(Client client, Trader trader) {
         // A change's revision goes by the validators' time, and it waits only briefly for that.
-        var _ = client.clock().aheadNs();
+        var _ = client.clock().estimateNs();
         Supplier<AuctionInfo> meant = meanwhile(which, client, trader);
         Instruction instruction;
         if (named != null && namesFile == null) {

@@ -307,7 +307,11 @@ record Changes(
         AuctionStage.requireOpen(stage.lastHeard());
         dispatch.accesses().identify();
         ClusterClock clock = trader.client().clock();
-        List<Target> bids = dated(asked, Futures.join(clock.aheadNsSoon()));
+        List<Target> bids = dated(
+                asked,
+                Futures.join(clock.estimateNs()
+                        .handle((ns, _) -> Optional.ofNullable(ns).map(it -> it - gavel.client.Times.nowNs()))
+                        .completeOnTimeout(Optional.empty(), 250, java.util.concurrent.TimeUnit.MILLISECONDS)));
         Dispatch.Ready ready = storing.apply(bids);
         while (true) {
             List<Sealed> entries = ready.entries();
@@ -327,7 +331,8 @@ record Changes(
                 if (store.locked(() -> isFinished(names, entries, bids.size(), changes))) {
                     return new Made(orEarlierTries(entries.subList(0, bids.size()), outcome), steps, outcome);
                 }
-                List<Target> again = dated(bids, Optional.of(Futures.await(clock.aheadNs())));
+                List<Target> again =
+                        dated(bids, Optional.of(Futures.await(clock.estimateNs()) - gavel.client.Times.nowNs()));
                 ready = afterSending(() -> storing.apply(again));
             } catch (ClusterException e) {
                 if (e.isRefusal()) {

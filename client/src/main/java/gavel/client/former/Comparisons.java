@@ -121,7 +121,7 @@ final class Comparisons {
         }
         List<Sealed> known = store.locked(store::entries);
         List<Digest> slots = known.stream().map(Sealed::slot).toList();
-        if (Futures.await(reader().hasOtherEntries(validator, auction(), trader.name(), taken, slots))) {
+        if (search(slots).entries().count() > 0) {
             var _ = now();
         }
         // An entry can be found a moment before it has a receipt.
@@ -210,7 +210,13 @@ final class Comparisons {
         SigningKey taken = key;
         FoundEntries first = null;
         for (SigningKey tried : taken == null ? likeliestFirst() : List.of(taken)) {
-            FoundEntries found = Futures.await(reader().searchEntries(auction(), trader.name(), tried, known));
+            FoundEntries found = Futures.await(reader().entries(
+                            new gavel.protocol.api.AuctionInfo(
+                                    auction(), "", 0, 0, gavel.protocol.ledger.Stage.OPEN, java.util.Optional.empty()),
+                            trader.name(),
+                            tried,
+                            known,
+                            Futures.PATIENCE));
             if (found.shortfall().isEmpty()) {
                 key = tried;
                 return found;

@@ -176,6 +176,6 @@ record Leftovers(Trader trader, BidStore store, Revisions revisions, Changes cha
     }
 
     private Optional<Long> aheadNs() {
-        return Optional.of(Futures.await(trader.client().clock().aheadNs()));
+        return Optional.of(Futures.await(trader.client().clock().estimateNs()) - gavel.client.Times.nowNs());
     }
 }

@@ -1,6 +1,5 @@
 package gavel.client.net;
 
-import gavel.client.Times;
 import gavel.client.policy.Routes;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** One client's real connections to the processes of one shard, opened as its policy says. It belongs to one {@link Loop}. */
@@ -24,12 +24,22 @@ public final class Links implements Transport {
     private final int shard;
     private final int standing;
     private final BooleanSupplier closed;
+    private final LongSupplier wallNs;
     private final Routes routes;
     private final Upkeep upkeep;
     private final Map<Integer, Link> links = new HashMap<>();
     private Optional<Identity> identity = Optional.empty();
 
-    public Links(Cluster cluster, Dialer dialer, Loop loop, int shard, int standing, BooleanSupplier closed) {
+    /** @param wallNs the validators' time, as far as it is known, since that says how near a close is */
+    public Links(
+            Cluster cluster,
+            Dialer dialer,
+            Loop loop,
+            int shard,
+            int standing,
+            BooleanSupplier closed,
+            LongSupplier wallNs) {
+        this.wallNs = wallNs;
         this.dialer = dialer;
         this.loop = loop;
         this.closed = closed;
@@ -93,7 +103,7 @@ public final class Links implements Transport {
 
     @Override
     public long wallNs() {
-        return Times.nowNs();
+        return wallNs.getAsLong();
     }
 
     @Override

@@ -84,7 +84,8 @@ public final class Delivery {
         this.servedNs = startNs;
         this.deadline = new Deadline(transport, errands.closeNs());
         this.turn = routes.backlog.nextTurn();
-        this.place = routes.window.new Place(parcels.getFirst().line(errands.auction()), parcels.size(), this::sendOne);
+        this.place =
+                routes.window.new Place(parcels.getFirst().queue(errands.auction()), parcels.size(), this::sendOne);
     }
 
     /** Gives each parcel a fate, within 9 s of the close, or of now if that is later. */

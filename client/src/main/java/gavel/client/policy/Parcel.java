@@ -15,10 +15,17 @@ import java.util.concurrent.CompletableFuture;
 public final class Parcel {
     private final Entries entries;
     private final int index;
+    private final boolean change;
     private final CompletableFuture<Fate> fate = new CompletableFuture<>();
     private Map<Reason, ValidatorSet> refusers = Map.of();
 
     public Parcel(Entries entries, int index) {
+        this(entries, index, false);
+    }
+
+    /** @param change whether it changes a bid, which the header of a line's value does not show unless it withdraws it */
+    public Parcel(Entries entries, int index, boolean change) {
+        this.change = change || entries.isWithdrawal(index);
         this.entries = entries;
         this.index = index;
     }
@@ -38,9 +45,8 @@ public final class Parcel {
         return fate;
     }
 
-    Window.Line line(Digest auction) {
-        return new Window.Line(
-                auction, entries.key(index), entries.replaces(index).isPresent());
+    Window.Queue queue(Digest auction) {
+        return new Window.Queue(auction, entries.key(index), change);
     }
 
     Digest leaf() {

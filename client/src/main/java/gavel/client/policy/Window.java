@@ -12,42 +12,42 @@ import java.util.SequencedSet;
  * Bounds the entries that one client has on their way in bursts. A passing overload leaves it with many seconds' worth, and
  * if it kept sending them all, the cluster would spend its time on refusing them and never catch up.
  *
- * <p>The rest wait in lines that take turns, so that a large file holds up no other account, auction or withdrawal.
+ * <p>The rest wait in queues that take turns, so that a large file holds up no other account, auction or change.
  */
 final class Window {
-    record Line(Digest auction, VerifyingKey key, boolean changes) {}
+    record Queue(Digest auction, VerifyingKey key, boolean changes) {}
 
     /** One delivery's claim to a part of the window. */
     final class Place {
-        private final Line line;
+        private final Queue queue;
         private final Runnable onTurn;
         private int entries;
         private boolean held;
 
-        Place(Line line, int entries, Runnable onTurn) {
-            this.line = line;
+        Place(Queue queue, int entries, Runnable onTurn) {
+            this.queue = queue;
             this.entries = entries;
             this.onTurn = onTurn;
         }
 
-        /** Says whether it has its part. If not, it joins its line, and {@code onTurn} runs when it has. */
+        /** Says whether it has its part. If not, it joins its queue, and {@code onTurn} runs when it has. */
         boolean take() {
-            if (!held && free > 0 && lines.isEmpty()) {
+            if (!held && free > 0 && queues.isEmpty()) {
                 hold();
             } else if (!held) {
-                lines.computeIfAbsent(line, _ -> new LinkedHashSet<>()).add(this);
+                queues.computeIfAbsent(queue, _ -> new LinkedHashSet<>()).add(this);
             }
             return held;
         }
 
-        /** Gives up its part, or its place in the line. */
+        /** Gives up its part, or its place in the queue. */
         void leave() {
             if (held) {
                 held = false;
                 free += entries;
                 callNext();
             } else {
-                lines.computeIfPresent(line, (_, places) -> places.remove(this) && places.isEmpty() ? null : places);
+                queues.computeIfPresent(queue, (_, places) -> places.remove(this) && places.isEmpty() ? null : places);
             }
         }
 
@@ -67,7 +67,7 @@ final class Window {
     /** One full batch that waits for its receipts, and the next. */
     private static final int ENTRIES_PER_VALIDATOR = 2 * Route.FULL_ENTRIES;
 
-    private final SequencedMap<Line, SequencedSet<Place>> lines = new LinkedHashMap<>();
+    private final SequencedMap<Queue, SequencedSet<Place>> queues = new LinkedHashMap<>();
     private int free;
     private boolean calling;
 
@@ -82,11 +82,11 @@ final class Window {
         }
         calling = true;
         try {
-            while (free > 0 && !lines.isEmpty()) {
-                Map.Entry<Line, SequencedSet<Place>> first = lines.pollFirstEntry();
+            while (free > 0 && !queues.isEmpty()) {
+                Map.Entry<Queue, SequencedSet<Place>> first = queues.pollFirstEntry();
                 Place next = first.getValue().removeFirst();
                 if (!first.getValue().isEmpty()) {
-                    lines.putLast(first.getKey(), first.getValue());
+                    queues.putLast(first.getKey(), first.getValue());
                 }
                 next.hold();
                 next.onTurn.run();

@@ -134,8 +134,16 @@ public final class Inheritance {
      */
     public boolean holdsVotesInFlight() {
         boolean holdsTheCut = replica.isCut() && replica.lanes().stream().allMatch(lane -> lane.held() >= lane.goal());
-        return (holdsTheCut || areUnkeptClaimsRecorded())
-                && owedInFlight.keySet().stream().allMatch(this::holdsAllThatMayCount);
+        return (holdsTheCut || areUnkeptClaimsRecorded()) && holdsBatchesInFlight();
+    }
+
+    /** Whether it holds every batch that this validator may have voted for before this start, and that may count. */
+    public boolean holdsAllVotedFor() {
+        return isRefilled() && holdsBatchesInFlight();
+    }
+
+    private boolean holdsBatchesInFlight() {
+        return owedInFlight.keySet().stream().allMatch(this::holdsAllThatMayCount);
     }
 
     /** Keeps as spares the owed batches that the lanes will not fetch. Call it whenever the peers are asked about them. */

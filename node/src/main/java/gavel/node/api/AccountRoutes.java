@@ -10,6 +10,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -32,18 +33,15 @@ final class AccountRoutes {
         String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
         backend.requireHere(name);
         withPass(request, key -> {
-            // An old key still bids in earlier auctions, but may have been changed because it was stolen.
+            if (!isExchange(key)) {
+                KeyRights.objection(backend.ledger(), name, key).ifPresent(problem -> {
+                    throw problem;
+                });
+            }
             int number = backend.ledger()
                     .accountNumber(name)
-                    .filter(found -> isExchange(key)
-                            || backend.ledger().account(found).key().equals(key))
-                    .orElseThrow(() -> isExchange(key)
-                            ? new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled")
-                            : new Problem(Problem.Kind.FORBIDDEN, "no account " + name + " has this key"));
-            replyWithHeld(
-                    request,
-                    () -> new AccountInfo(
-                            balance(number), admissions(backend.ledger().account(number))));
+                    .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled"));
+            replyWithHeld(request, () -> new AccountInfo(balance(number), admissions(number)));
         });
     }
 
@@ -109,7 +107,8 @@ final class AccountRoutes {
                 if (!pass.isCurrent(backend.validator().self().host().wallNs())) {
                     throw new Problem(
                             Problem.Kind.UNAUTHORIZED,
-                            "the pass is more than " + Pass.LIFE.toMinutes() + " minutes off; check your clock");
+                            "the pass is dated more than " + Pass.LIFE.toMinutes()
+                                    + " minutes from the validator's time");
                 }
                 if (backend.ledger().awaitsInheritance()) {
                     throw new Problem(Problem.Kind.NOT_FOUND, Refusal.NOT_INHERITED.explanation());
@@ -134,18 +133,14 @@ final class AccountRoutes {
                 account, new Money(Math.min(heldCents, account.balance().cents())));
     }
 
-    private List<AccountInfo.Admission> admissions(Account account) {
+    private List<AccountInfo.Admission> admissions(int number) {
         List<AccountInfo.Admission> admissions = new ArrayList<>();
         for (Auction auction : backend.ledger().unsettled()) {
-            account.terms().stream()
-                    .map(Account.Terms::key)
-                    .filter(key -> auction.bidders().number(key) >= 0)
-                    .findFirst()
-                    .ifPresent(key -> admissions.add(new AccountInfo.Admission(
-                            auction.id(),
-                            key,
-                            new Money(auction.bidders()
-                                    .fundsCents(auction.bidders().number(key))))));
+            Bidders bidders = auction.bidders();
+            if (number < bidders.count() && !bidders.keys(number).suspended()) {
+                admissions.add(new AccountInfo.Admission(
+                        auction.id(), bidders.keys(number).key(), new Money(bidders.fundsCents(number))));
+            }
         }
         return admissions;
     }

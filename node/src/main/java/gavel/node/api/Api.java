@@ -54,7 +54,8 @@ public final class Api implements AutoCloseable {
         this.routes = List.of(
                 post(AUCTION + "/entries", bids::submit),
                 post(AUCTION + "/receipts", bids::receipts),
-                post(AUCTION + "/own-entries", ownEntries::ask),
+                post(AUCTION + "/account-entries", ownEntries::ask),
+                post(AUCTION + "/own-entries", OwnEntryRoute::refuseOldTrader),
                 post(AUCTION + "/fates", bids::fates),
                 get(AUCTION + "/lots", results::lots),
                 get(AUCTION + "/lots/:lot", results::lot),

@@ -1,7 +1,6 @@
 package gavel.node.api;
 
 import gavel.protocol.api.AccountProof;
-import gavel.protocol.ledger.Account;
 import gavel.wire.Wire;
 
 /** Lets a connection prove whose it is. */
@@ -31,24 +30,12 @@ final class ConnectionRoutes {
         });
     }
 
-    /** A key that was changed still counts while it may bid in an earlier auction. */
     private void accept(Request request, AccountProof proof) {
-        boolean enrolled = backend.ledger()
-                .accountNumber(proof.account())
-                .map(backend.ledger()::account)
-                .filter(account -> account.key().equals(proof.key()) || bidsWithOldKey(account, proof))
-                .isPresent();
-        if (!enrolled) {
-            throw new Problem(Problem.Kind.FORBIDDEN, "no account " + proof.account() + " has this key");
-        }
+        KeyRights.objection(backend.ledger(), proof.account(), proof.key()).ifPresent(problem -> {
+            throw problem;
+        });
         request.caller().proved(proof.key());
         request.replyEmpty();
-    }
-
-    private boolean bidsWithOldKey(Account account, AccountProof proof) {
-        return account.terms().stream().anyMatch(terms -> terms.key().equals(proof.key()))
-                && backend.ledger().unsettled().stream()
-                        .anyMatch(auction -> auction.bidders().number(proof.key()) >= 0);
     }
 
     private static AccountProof.Challenge challengeOf(Request request) {

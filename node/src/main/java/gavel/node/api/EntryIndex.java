@@ -5,7 +5,6 @@ import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
-import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotMarks;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.BatchId;
@@ -18,14 +17,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Where each key's entries are among one auction's stored batches, certified or not. It takes three longs for an entry,
+ * Where each key's entries are among one auction's stored batches, certified or not. It takes about three longs for an entry,
  * and reads from the disk only those that an account does not know. For one thread.
  */
 final class EntryIndex {
     /** Bounds the reading for one reply. */
     private static final int BATCHES_PER_PAGE = 256;
+
+    /** @param more whether there are others that did not fit */
+    record Page(Entries entries, boolean more) {}
+
+    /** One entry among its key's. */
+    private record Place(Places places, int at) {
+        int batch() {
+            return places.batch(at);
+        }
+
+        int index() {
+            return places.index(at);
+        }
+
+        void discard() {
+            places.discard(at);
+        }
+    }
 
     /** One key's entries, in the order indexed. */
     private static final class Places {
@@ -87,6 +105,7 @@ final class EntryIndex {
     private final List<BatchId> batches = new ArrayList<>();
     private final Map<VerifyingKey, Places> byKey = new HashMap<>();
     private int added;
+    private int size;
 
     EntryIndex(LaneStore disk, int shard) {
         this.disk = disk;
@@ -98,9 +117,15 @@ final class EntryIndex {
         return added;
     }
 
+    /** How many entries it has been given. */
+    int size() {
+        return size;
+    }
+
     void add(Held batch) {
-        added++;
         Entries entries = batch.entries();
+        added++;
+        size += entries.count();
         if (entries.count() > 0) {
             for (int i = 0; i < entries.count(); i++) {
                 byKey.computeIfAbsent(entries.key(i), _ -> new Places())
@@ -110,46 +135,57 @@ final class EntryIndex {
         }
     }
 
-    /** Looks from {@code start}, which is from 0 to 1. Validators start at different places, so that a client gets different pages from each. */
-    Replies.OwnEntries answer(VerifyingKey key, EntryQuestion.Body question, double start) {
-        Places places = byKey.getOrDefault(key, new Places());
-        BitSet groups = BitSet.valueOf(question.groups());
-        if (groups.isEmpty()) {
-            byte[] sums = places.marks().sums(question.salt());
-            return new Replies.OwnEntries(sums, Entries.NONE, false);
-        }
-        SlotMarks known = SlotMarks.decode(question.known());
-        return page(
-                places,
-                places.from((int) (start * places.count))
-                        .filter(place ->
-                                groups.get(SlotMarks.group(places.mark(place))) && !known.has(places.mark(place)))
-                        .toArray());
+    /** The sums of the marks under these keys. */
+    byte[] sums(List<VerifyingKey> keys, long salt) {
+        return placesOf(keys)
+                .map(Places::marks)
+                .reduce(SlotMarks::plus)
+                .orElse(SlotMarks.NONE)
+                .sums(salt);
     }
 
-    private Replies.OwnEntries page(Places places, int[] unknown) {
-        List<Integer> read = new ArrayList<>();
+    /**
+     * The first of the entries under these keys that are in the question's groups and not known to the asker.
+     *
+     * @param start from 0 to 1. Validators start at different places, so that a client gets different pages from each
+     */
+    Page page(List<VerifyingKey> keys, EntryQuestion.Body question, double start) {
+        BitSet groups = BitSet.valueOf(question.groups());
+        SlotMarks known = SlotMarks.decode(question.known());
+        return read(placesOf(keys)
+                .flatMap(places -> places.from((int) (start * places.count))
+                        .filter(place ->
+                                groups.get(SlotMarks.group(places.mark(place))) && !known.has(places.mark(place)))
+                        .mapToObj(place -> new Place(places, place)))
+                .limit(Limits.OWN_ENTRIES + 1)
+                .toList());
+    }
+
+    private Stream<Places> placesOf(List<VerifyingKey> keys) {
+        return keys.stream().filter(byKey::containsKey).map(byKey::get);
+    }
+
+    private Page read(List<Place> unknown) {
+        List<Place> read = new ArrayList<>();
         List<Entries> entries = new ArrayList<>();
+        int most = Math.min(unknown.size(), Limits.OWN_ENTRIES);
         int next = 0;
-        for (int reads = 0; reads < BATCHES_PER_PAGE && next < unknown.length && next < Limits.OWN_ENTRIES; reads++) {
-            int position = places.batch(unknown[next]);
-            BatchId stored = batches.get(position);
+        for (int reads = 0; reads < BATCHES_PER_PAGE && next < most; reads++) {
+            int position = unknown.get(next).batch();
             // A batch that is not on disk yet has had no vote from here, so no receipt depends on this process's word.
-            Optional<StoredBatch> batch = disk.batch(stored);
-            for (;
-                    next < Math.min(unknown.length, Limits.OWN_ENTRIES) && places.batch(unknown[next]) == position;
-                    next++) {
+            Optional<StoredBatch> batch = disk.batch(batches.get(position));
+            for (; next < most && unknown.get(next).batch() == position; next++) {
                 if (batch.isPresent()) {
-                    read.add(unknown[next]);
-                    entries.add(batch.get().entries().only(places.index(unknown[next])));
+                    read.add(unknown.get(next));
+                    entries.add(batch.get().entries().only(unknown.get(next).index()));
                 }
             }
         }
         BitSet signed = Entries.concat(entries).wellSigned(disk.auction(), shard);
-        IntStream.range(0, read.size()).filter(i -> !signed.get(i)).forEach(i -> places.discard(read.get(i)));
-        return new Replies.OwnEntries(
-                new byte[0],
-                Entries.concat(signed.stream().mapToObj(entries::get).toList()),
-                next < unknown.length);
+        IntStream.range(0, read.size())
+                .filter(i -> !signed.get(i))
+                .mapToObj(read::get)
+                .forEach(Place::discard);
+        return new Page(Entries.concat(signed.stream().mapToObj(entries::get).toList()), next < unknown.size());
     }
 }

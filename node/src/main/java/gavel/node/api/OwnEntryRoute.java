@@ -3,45 +3,44 @@ package gavel.node.api;
 import gavel.core.Self;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
-import gavel.core.refill.Refill;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.node.net.FairQueue;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.function.Supplier;
 
 /**
- * Tells an account which of its entries this process holds. The core's thread only hands over the batches that are new
- * since the last question. All else, and all the state here, is on a thread of its own.
+ * Tells an account which of its entries this process holds, and the time. An answer counts towards the asker's quorum, so
+ * a process that may lack an entry which it once voted for gives none.
+ *
+ * <p>The core's thread only checks the asker's right, and hands over the batches that are new since the last question.
+ * Unsettled auctions are indexed on a thread of their own, and ended ones on another, so that reading a past day from
+ * the disk holds up no bidder.
  */
 final class OwnEntryRoute {
     private static final int OVERHEAD_BYTES = 4096;
     private static final int WAITING_BYTES = 16 << 20;
-    private static final int ENDED_KEPT = 2;
 
     /** A question that has been checked, and how many batches its auction's index then had. */
     private record Asked(Digest auction, EntryQuestion question, int bytes, int indexed) {}
 
-    /** What the core's thread adds. {@code news} follows on from {@code asked.indexed()}. */
-    private record Granted(
-            Asked asked,
-            String account,
-            List<Digest> unsettled,
-            boolean settled,
-            List<Held> news,
-            int cancelledCopies) {}
+    /** What the ledger says of the asker and the auction. */
+    private record Granted(Asked asked, String account, AuctionKeys keys, boolean hasLines) {}
 
     private final Backend backend;
     private final Self self;
@@ -49,32 +48,47 @@ final class OwnEntryRoute {
             Limits.KNOWN_MARKS * Long.BYTES + OVERHEAD_BYTES,
             "a question lists at most " + Limits.KNOWN_MARKS + " marks",
             32 << 20);
-
-    private final FairQueue thread;
     private final FairQueue core;
+
+    private final FairQueue liveThread;
     private final Map<Digest, EntryIndex> live = new HashMap<>();
-    private final SequencedMap<Digest, EntryIndex> ended = new LinkedHashMap<>();
-    private final TimeShares shares = new TimeShares(System::nanoTime);
-    private int cancelledCopies;
+    private final TimeShares liveShares = new TimeShares(System::nanoTime);
+
+    private final FairQueue endedThread;
+    private final EndedIndexes ended;
+    private final TimeShares endedShares = new TimeShares(System::nanoTime);
 
     OwnEntryRoute(Backend backend) {
         this.backend = backend;
         this.self = backend.validator().self();
-        this.thread = backend.queueForOneThread("api-own-entries-", WAITING_BYTES);
         this.core = backend.queueForCore(Backend.TURN, WAITING_BYTES);
+        this.liveThread = backend.queueForOneThread("api-own-entries-", WAITING_BYTES);
+        this.endedThread = backend.queueForOneThread("api-past-entries-", WAITING_BYTES);
+        this.ended = new EndedIndexes(backend);
+    }
+
+    /** Traders before 4.0.0 asked this, and would judge the entries by rules that no longer hold. */
+    static void refuseOldTrader(Request request) {
+        request.fail(new Problem(
+                Problem.Kind.TOO_OLD,
+                "this program does not know the cluster's rules for bids: upgrade it to Gavel 4"));
+    }
+
+    static Problem incomplete() {
+        return new Problem(Problem.Kind.NOT_READY, "it has yet to fetch all of this auction");
     }
 
     void ask(Request request) {
         Digest auction = request.auction();
         bodies.read(
                 request,
-                body -> onThread(request, body.length + OVERHEAD_BYTES, () -> {
+                body -> on(liveThread, request, body.length + OVERHEAD_BYTES, () -> {
                     Asked asked = check(auction, body);
-                    request.on(core, asked.bytes(), () -> grant(request, asked));
+                    request.on(core, asked.bytes(), () -> consider(request, asked));
                 }));
     }
 
-    private void onThread(Request request, int bytes, Runnable step) {
+    private static void on(FairQueue thread, Request request, int bytes, Runnable step) {
         request.on(thread, bytes, () -> request.survive(step));
     }
 
@@ -87,110 +101,113 @@ final class OwnEntryRoute {
         return new Asked(auction, question, body.length + OVERHEAD_BYTES, index == null ? 0 : index.added());
     }
 
-    /** On the core's thread. */
-    private void grant(Request request, Asked asked) {
+    /** On the core's thread. This process may be a block behind an order that the asker has seen confirmed. */
+    private void consider(Request request, Asked asked) {
         backend.requireRecovered();
-        if (!Pass.isCurrent(asked.question().body().timeNs(), self.host().wallNs())) {
-            throw new Problem(
-                    Problem.Kind.UNAUTHORIZED,
-                    "the question is more than " + Pass.LIFE.toMinutes() + " minutes off; check your clock");
-        }
-        Digest auction = asked.auction();
-        VerifyingKey key = asked.question().key();
-        if (objection(auction, key).isPresent()) {
-            // This process may be a block behind an order that the asker has seen confirmed.
-            CurrentLedger.read(backend, request, () -> {
-                // No other key would help then.
-                backend.requireUnarchived(auction);
-                request.fail(objection(auction, key)
-                        .orElseGet(() -> new Problem(Problem.Kind.NOT_READY, "it was behind; ask again")));
-            });
+        if (isUsual(asked)) {
+            grant(request, asked);
             return;
         }
-        String account = backend.ledger().account(key).orElseThrow().name();
-        backend.requireHere(account);
-        if (backend.validator().isCopying(auction)) {
+        CurrentLedger.read(backend, request, () -> {
+            objection(asked).ifPresent(problem -> {
+                // No other key would help then.
+                backend.requireUnarchived(asked.auction());
+                throw problem;
+            });
+            grant(request, asked);
+        });
+    }
+
+    /**
+     * Whether the key that the auction takes may ask. That needs no word with the peers: if this process has yet to log a
+     * revocation, it has yet to hear of the next key too, and so shows the thief only what the stolen one has signed.
+     */
+    private boolean isUsual(Asked asked) {
+        return objection(asked).isEmpty()
+                && backend.ledger()
+                        .keys(account(asked), asked.auction())
+                        .key()
+                        .equals(asked.question().key());
+    }
+
+    private Optional<Problem> objection(Asked asked) {
+        Ledger ledger = backend.ledger();
+        return KeyRights.objection(ledger, asked.auction(), asked.question().key())
+                .or(() -> asked.question().body().afterEnd()
+                                && ledger.ended(asked.auction()).isEmpty()
+                        ? Optional.of(new Problem(Problem.Kind.NOT_READY, "that auction has not ended here"))
+                        : Optional.empty());
+    }
+
+    private Account account(Asked asked) {
+        return backend.ledger().account(asked.question().key()).orElseThrow();
+    }
+
+    private void grant(Request request, Asked asked) {
+        Ledger ledger = backend.ledger();
+        Account account = account(asked);
+        backend.requireHere(account.name());
+        AuctionKeys keys = ledger.keys(account, asked.auction());
+        Optional<Ended> end = ledger.ended(asked.auction());
+        if (end.isPresent()) {
+            answerEnded(request, new Granted(asked, account.name(), keys, ledger.hadLines(end.get())), end.get());
+        } else {
+            boolean hasLines = ledger.auction(asked.auction()).orElseThrow().hasLines();
+            answerLive(request, new Granted(asked, account.name(), keys, hasLines));
+        }
+    }
+
+    private void answerLive(Request request, Granted granted) {
+        Asked asked = granted.asked();
+        if (!backend.validator().holdsAllVotedFor(asked.auction())) {
             throw incomplete();
         }
         List<Digest> unsettled =
                 backend.ledger().unsettled().stream().map(Auction::id).toList();
-        List<Held> news =
-                unsettled.contains(auction) ? backend.validator().heldBatches(auction, asked.indexed()) : List.of();
-        boolean settled = backend.ledger()
-                .ended(auction)
-                .filter(end -> end.stage() == Stage.SETTLED)
-                .isPresent();
-        Granted granted = new Granted(
-                asked, account, unsettled, settled, news, backend.validator().cancelledCopies());
-        onThread(request, asked.bytes(), () -> request.replyEncoded(request.encode(answer(granted))));
+        List<Held> news = backend.validator().heldBatches(asked.auction(), asked.indexed());
+        on(liveThread, request, asked.bytes(), () -> {
+            // Indexing serves every account, so it is charged to none.
+            EntryIndex index = liveIndex(asked, unsettled, news);
+            answer(request, granted, liveShares, () -> index);
+        });
     }
 
-    private Optional<Problem> objection(Digest auction, VerifyingKey key) {
-        Ledger ledger = backend.ledger();
-        if (ledger.account(key).isEmpty()) {
-            return Optional.of(new Problem(Problem.Kind.FORBIDDEN, "no account has this key"));
+    /** @param news follows on from {@code asked.indexed()} */
+    private EntryIndex liveIndex(Asked asked, List<Digest> unsettled, List<Held> news) {
+        live.keySet().retainAll(unsettled);
+        EntryIndex index = live.computeIfAbsent(
+                asked.auction(), auction -> new EntryIndex(new LaneStore(self.store(), auction), self.shard()));
+        if (index.added() < asked.indexed()) {
+            throw new Problem(Problem.Kind.NOT_READY, "the auctions changed while the question waited; ask again");
         }
-        if (ledger.auction(auction).isEmpty() && ledger.ended(auction).isEmpty()) {
-            return Optional.of(new Problem(Problem.Kind.NOT_FOUND, "there is no auction " + auction));
-        }
-        // Another key has no entries there, which would read as if the account had none.
-        return ledger.keys(ledger.account(key).get(), auction).key().equals(key)
-                ? Optional.empty()
-                : Optional.of(new Problem(Problem.Kind.FORBIDDEN, "this auction takes another key of the account"));
-    }
-
-    private Replies.OwnEntries answer(Granted granted) {
-        Digest auction = granted.asked().auction();
-        EntryQuestion question = granted.asked().question();
-        live.keySet().retainAll(granted.unsettled());
-        if (granted.cancelledCopies() > cancelledCopies) {
-            cancelledCopies = granted.cancelledCopies();
-            ended.clear();
-        }
-        if (granted.unsettled().contains(auction)) {
-            // This serves every account, so it is charged to none.
-            EntryIndex index = live.computeIfAbsent(auction, this::emptyIndex);
-            if (index.added() < granted.asked().indexed()) {
-                throw new Problem(Problem.Kind.NOT_READY, "the auctions changed while the question waited; ask again");
-            }
-            granted.news().stream()
-                    .skip(index.added() - granted.asked().indexed())
-                    .forEach(index::add);
-        }
-        double start = (self.validator() - 1.0) / self.cluster().size();
-        return shares.run(
-                granted.account(),
-                () -> index(auction, granted.settled()).answer(question.key(), question.body(), start));
-    }
-
-    private EntryIndex index(Digest auction, boolean settled) {
-        EntryIndex index = live.get(auction);
-        if (index == null) {
-            backend.requireUnarchived(auction);
-            // A part would count towards the asker's quorum as the whole, and be kept.
-            if (settled && !ended.containsKey(auction) && !Refill.isWhole(self.store(), auction)) {
-                throw incomplete();
-            }
-            index = ended.computeIfAbsent(auction, this::storedIndex);
-            ended.putLast(auction, index);
-            if (ended.size() > ENDED_KEPT) {
-                ended.pollFirstEntry();
-            }
-        }
+        news.stream().skip(index.added() - asked.indexed()).forEach(index::add);
         return index;
     }
 
-    private static Problem incomplete() {
-        return new Problem(Problem.Kind.NOT_READY, "it has yet to fetch all of this auction");
+    private void answerEnded(Request request, Granted granted, Ended auction) {
+        if (backend.validator().isCopying(auction.id())) {
+            throw incomplete();
+        }
+        int copies = backend.validator().cancelledCopies();
+        Supplier<EntryIndex> index = () -> ended.of(auction.id(), auction.stage() == Stage.SETTLED, copies);
+        on(endedThread, request, granted.asked().bytes(), () -> answer(request, granted, endedShares, index));
     }
 
-    private EntryIndex storedIndex(Digest auction) {
-        EntryIndex index = emptyIndex(auction);
-        new LaneStore(self.store(), auction).scanBatches(batch -> index.add(new Held(batch, batch.id())));
-        return index;
+    private void answer(Request request, Granted granted, TimeShares shares, Supplier<EntryIndex> index) {
+        request.replyEncoded(request.encode(shares.run(granted.account(), () -> answer(granted, index.get()))));
     }
 
-    private EntryIndex emptyIndex(Digest auction) {
-        return new EntryIndex(new LaneStore(self.store(), auction), self.shard());
+    private Replies.OwnEntries answer(Granted granted, EntryIndex index) {
+        EntryQuestion.Body question = granted.asked().question().body();
+        List<VerifyingKey> keys = granted.keys().all();
+        byte[] sums = BitSet.valueOf(question.groups()).isEmpty() ? index.sums(keys, question.salt()) : new byte[0];
+        EntryIndex.Page page = sums.length > 0
+                ? new EntryIndex.Page(Entries.NONE, false)
+                : index.page(
+                        keys,
+                        question,
+                        (self.validator() - 1.0) / self.cluster().size());
+        return new Replies.OwnEntries(
+                self.host().wallNs(), granted.hasLines(), granted.keys(), sums, page.entries(), page.more());
     }
 }

@@ -18,6 +18,7 @@ final class Problem extends RuntimeException {
         CANCELLED(410, "The auction was cancelled"),
         TOO_LARGE(413, "The request is too large"),
         WRONG_SHARD(421, "The account lives in another shard"),
+        TOO_OLD(426, "The program must be upgraded"),
         BUG(500, "The validator failed"),
         BUSY(503, "This validator has more than it can take now"),
         NOT_READY(503, "This validator cannot answer yet");

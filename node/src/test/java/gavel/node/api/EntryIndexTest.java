@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.node.LocalRoster;
 import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.EntryQuestion;
-import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotMarks;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
@@ -30,13 +31,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class EntryIndexTest {
     private static final SigningKey KEY = SigningKey.generate(new Random(1));
+    private static final List<VerifyingKey> KEYS = List.of(KEY.verifyingKey());
     private static final Digest AUCTION = new Digest(1, 2, 3, 4);
     private static final long SALT = 7;
 
     @Test
     void anUncertifiedEntryIsGivenAndForgeriesUnderItsKeyAreNot(@TempDir Path folder) throws Exception {
         Cluster cluster = LocalRoster.create(folder, 4, 3, 1).holdCeremony();
-        Entries real = new Sealer(cluster, AUCTION).withdrawal(new Sealer.Bidder(KEY, 0), 0, Change.first(AUCTION));
+        Entries real = new Sealer(cluster, AUCTION)
+                .seal(
+                        List.of(Sealer.Value.withdrawal(
+                                new Sealer.Bidder(KEY, 0),
+                                0,
+                                Line.FIRST,
+                                Revision.at(1_800_000_000_000_000_000L),
+                                Entries.NO_MARK)),
+                        new Random(2));
         byte[] spoiled = real.bytes().clone();
         spoiled[Entries.SIGNATURE_AT + 40]++;
         byte[] invented = real.bytes().clone();
@@ -67,16 +77,15 @@ class EntryIndexTest {
             index.add(new Held(batch, batch.id()));
 
             SlotMarks known = new SlotMarks(LongStream.of(SlotMarks.mark(real.slot(AUCTION, 0, 0))));
-            assertThat(ask(index, 0).sums()).isNotEqualTo(known.sums(SALT));
-            assertThat(ask(index, SlotMarks.GROUPS).entries()).isEqualTo(real);
-            assertThat(ask(index, 0).sums()).isEqualTo(known.sums(SALT));
+            assertThat(index.sums(KEYS, SALT)).isNotEqualTo(known.sums(SALT));
+            assertThat(firstPage(index).entries()).isEqualTo(real);
+            assertThat(index.sums(KEYS, SALT)).isEqualTo(known.sums(SALT));
         }
     }
 
-    private static Replies.OwnEntries ask(EntryIndex index, int groupCount) {
+    private static EntryIndex.Page firstPage(EntryIndex index) {
         BitSet groups = new BitSet();
-        groups.set(0, groupCount);
-        return index.answer(
-                KEY.verifyingKey(), new EntryQuestion.Body(1, 0, SALT, groups.toByteArray(), new byte[0]), 0);
+        groups.set(0, SlotMarks.GROUPS);
+        return index.page(KEYS, new EntryQuestion.Body(1, false, SALT, groups.toByteArray(), new byte[0]), 0);
     }
 }

@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Bidding;
 import gavel.client.Fate;
+import gavel.client.FoundEntries;
 import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Urls;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.tally.CertifiedResult;
@@ -25,9 +27,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,13 +50,17 @@ class OwnEntriesTest extends OnFourNodes {
     void theLatestChangeIsPaidThoughTheOneBeforeNeverArrivesAndAnEarlierOneComesLast() {
         Bidding bidding = list("changes", Duration.ofSeconds(10));
         Digest auction = bidding.sealer().auction();
-        Entries original = seal(bidding, 1_900, Optional.empty());
-        Change first = Change.first(original.slot(auction, 0, 0));
-        Entries last = seal(bidding, 900, Optional.of(first.next().next()));
+        Revision first = bidding.revision().join();
+        Revision second = first.above(first.value());
+        Revision never = second.above(second.value());
+        Entries original = seal(bidding, 1_900, first);
+        Entries last = seal(bidding, 900, never.above(never.value()));
         place(bidding, original);
-        place(bidding, seal(bidding, 1_500, Optional.of(first)));
+        place(bidding, seal(bidding, 1_500, second));
         place(bidding, last);
-        place(bidding, bidding.sealer().withdrawal(new Sealer.Bidder(ANNA, 0), 0, first));
+        Sealer.Value withdrawal =
+                Sealer.Value.withdrawal(new Sealer.Bidder(ANNA, 0), 0, Line.FIRST, second, Entries.NO_MARK);
+        place(bidding, bidding.sealer().seal(List.of(withdrawal), RANDOM));
 
         CertifiedResult result = client.reader().result(auction).join();
         assertThat(result.result().lots().getFirst().winner().orElseThrow().slot())
@@ -71,8 +75,7 @@ class OwnEntriesTest extends OnFourNodes {
     void anAccountIsToldOfEachEntryAsSoonAsItHasAReceipt() {
         Bidding bidding = list("many", Duration.ofHours(1));
         Digest auction = bidding.sealer().auction();
-        Sealer.Draft draft = new Sealer.Draft(new Sealer.Bidder(BORIS, 0), 0, Money.ZERO, Money.ZERO, Optional.empty());
-        Entries many = bidding.sealer().bids(Collections.nCopies(Limits.OWN_ENTRIES + 100, draft), RANDOM);
+        Entries many = freeBids(bidding, BORIS, 1, Limits.OWN_ENTRIES + 100);
         place(bidding, many);
         List<Digest> known = slots(auction, many);
         assertThat(unknown(auction, BORIS, List.of()).stream()
@@ -82,7 +85,7 @@ class OwnEntriesTest extends OnFourNodes {
                 .isEqualTo(known.stream().map(Digest::toString).sorted().toList());
         assertThat(unknown(auction, BORIS, known)).isEmpty();
 
-        Entries another = bidding.sealer().bids(List.of(draft), RANDOM);
+        Entries another = freeBids(bidding, BORIS, many.count() + 1, 1);
         place(bidding, another);
         assertThat(unknown(auction, BORIS, known)).isEqualTo(slots(auction, another));
         assertThat(unknown(auction, ANNA, List.of())).isEmpty();
@@ -93,23 +96,22 @@ class OwnEntriesTest extends OnFourNodes {
     }
 
     @Test
-    void aQuestionServesOnlyItsOwnValidatorAuctionTimeAndKey() throws Exception {
+    void aQuestionServesOnlyItsOwnValidatorAuctionAndKey() throws Exception {
         Digest auction = list("questions", Duration.ofHours(1)).sealer().auction();
-        EntryQuestion good = question(auction, 1, Times.nowNs());
+        EntryQuestion good = question(auction, 1);
         assertThat(unknown(auction, ANNA, List.of())).isEmpty();
         assertThat(ask(auction, good).statusCode()).isNotEqualTo(401);
         for (EntryQuestion bad : List.of(
-                question(auction, 2, Times.nowNs()),
-                question(Digest.ZERO, 1, Times.nowNs()),
-                question(auction, 1, Times.nowNs() - 2 * Pass.LIFE.toNanos()),
+                question(auction, 2),
+                question(Digest.ZERO, 1),
                 new EntryQuestion(BORIS.verifyingKey(), good.body(), good.signature()))) {
             assertThat(ask(auction, bad).statusCode()).isEqualTo(401);
         }
     }
 
-    private static EntryQuestion question(Digest auction, int validator, long timeNs) {
+    private static EntryQuestion question(Digest auction, int validator) {
         return EntryQuestion.sign(
-                cluster, auction, ANNA, new EntryQuestion.Body(validator, timeNs, 1, new byte[0], new byte[0]));
+                cluster, auction, ANNA, new EntryQuestion.Body(validator, false, 1, new byte[0], new byte[0]));
     }
 
     private static HttpResponse<String> ask(Digest auction, EntryQuestion question) throws Exception {
@@ -130,10 +132,22 @@ class OwnEntriesTest extends OnFourNodes {
     }
 
     /** Each takes the account's whole funds as its deposit. */
-    private static Entries seal(Bidding bidding, long cents, Optional<Change> change) {
+    private static Entries seal(Bidding bidding, long cents, Revision revision) {
+        Sealer.Value bid = Sealer.Value.bid(
+                new Sealer.Bidder(ANNA, 0), 0, Line.FIRST, revision, Entries.NO_MARK, new Money(cents), FUNDS);
+        return bidding.sealer().seal(List.of(bid), RANDOM);
+    }
+
+    /** Bids that need no funds, on a run of lines. */
+    private static Entries freeBids(Bidding bidding, SigningKey key, int firstLine, int count) {
+        Revision now = bidding.revision().join();
+        Sealer.Bidder bidder = new Sealer.Bidder(key, 0);
         return bidding.sealer()
-                .bids(
-                        List.of(new Sealer.Draft(new Sealer.Bidder(ANNA, 0), 0, new Money(cents), FUNDS, change)),
+                .seal(
+                        IntStream.range(firstLine, firstLine + count)
+                                .mapToObj(line -> Sealer.Value.bid(
+                                        bidder, 0, Line.numbered(line), now, Entries.NO_MARK, Money.ZERO, Money.ZERO))
+                                .toList(),
                         RANDOM);
     }
 
@@ -142,7 +156,15 @@ class OwnEntriesTest extends OnFourNodes {
     }
 
     private static List<Digest> unknown(Digest auction, SigningKey key, List<Digest> known) {
-        return slots(auction, Futures.await(client.reader().unknownEntries(auction, "anna", key, known)));
+        return slots(auction, read(auction, key, known).complete().entries());
+    }
+
+    /** All accounts are in one shard, so any name will do. */
+    private static FoundEntries read(Digest auction, SigningKey key, List<Digest> known) {
+        AuctionInfo info = client.reader().auction(auction.toString()).join();
+        return client.reader()
+                .entries(info, "anna", key, known, Futures.PATIENCE)
+                .join();
     }
 
     private static List<Digest> slots(Digest auction, Entries entries) {

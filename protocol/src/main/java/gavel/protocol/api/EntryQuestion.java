@@ -8,8 +8,9 @@ import gavel.wire.Digest;
 import gavel.wire.Domain;
 
 /**
- * An account's question to one validator: which entries under my key do you hold that I do not know? Who bids on what
- * is private until the result, so the signature binds it to that validator, which cannot pass it on to another.
+ * An account's question to one validator: which of my entries do you hold that I do not know? Who bids on what is
+ * private until the result, so the signature binds it to that validator, which cannot pass it on to another. Nobody else
+ * sees it, so it needs no date, and a machine with a wrong clock can ask it.
  */
 public record EntryQuestion(VerifyingKey key, Body body, Signature signature) {
     private static final Domain SIGNED = new Domain("entry-question");
@@ -17,11 +18,12 @@ public record EntryQuestion(VerifyingKey key, Body body, Signature signature) {
     /**
      * What is signed.
      *
+     * @param afterEnd whether the validator may answer only once it has logged the auction's end, and so takes no more
      * @param salt for the reply's sums
      * @param groups the {@link SlotMarks} groups to look in, as {@link java.util.BitSet#toByteArray} has them. With none, it asks for the sums.
      * @param known the marks in those groups that the account knows, end to end
      */
-    public record Body(int validator, long timeNs, long salt, byte[] groups, byte[] known) {
+    public record Body(int validator, boolean afterEnd, long salt, byte[] groups, byte[] known) {
         public Body {
             if (groups.length > SlotMarks.GROUPS / Byte.SIZE || known.length % Long.BYTES != 0) {
                 throw new IllegalArgumentException("it must have at most " + SlotMarks.GROUPS

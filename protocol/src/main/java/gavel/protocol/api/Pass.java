@@ -35,11 +35,6 @@ public record Pass(VerifyingKey key, long timeNs, Signature signature) {
     }
 
     public boolean isCurrent(long nowNs) {
-        return isCurrent(timeNs, nowNs);
-    }
-
-    /** The same rule for anything else that a reader signs with a time. */
-    public static boolean isCurrent(long timeNs, long nowNs) {
         return timeNs >= nowNs - LIFE.toNanos() && timeNs <= nowNs + LIFE.toNanos();
     }
 

@@ -2,6 +2,7 @@ package gavel.protocol.api;
 
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.StoredBatch;
+import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Payout;
@@ -56,9 +57,12 @@ public final class Replies {
     /**
      * The answer to an {@link EntryQuestion}: the sums if it named no group, and otherwise entries.
      *
+     * @param clockNs the validator's time as it answers
+     * @param hasLines false if the auction was listed before 4.0.0, so that its entries follow the rules of that time
      * @param more whether to ask again, with these entries among the known
      */
-    public record OwnEntries(byte[] sums, Entries entries, boolean more) {}
+    public record OwnEntries(
+            long clockNs, boolean hasLines, AuctionKeys keys, byte[] sums, Entries entries, boolean more) {}
 
     /** A run of the log, lowest first. It may stop short of the height asked for. */
     public record Blocks(List<Block> blocks) {}

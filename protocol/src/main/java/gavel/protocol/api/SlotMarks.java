@@ -55,6 +55,10 @@ public final class SlotMarks {
         return new SlotMarks(LongStream.concat(Arrays.stream(marks), more));
     }
 
+    public SlotMarks plus(SlotMarks more) {
+        return plus(Arrays.stream(more.marks));
+    }
+
     public SlotMarks within(BitSet groups) {
         return new SlotMarks(Arrays.stream(marks).filter(mark -> groups.get(group(mark))));
     }

@@ -57,7 +57,7 @@ public final class Urls {
     }
 
     public static String ownEntries(Digest auction) {
-        return auction(auction) + "/own-entries";
+        return auction(auction) + "/account-entries";
     }
 
     public static String receipts(Digest auction) {

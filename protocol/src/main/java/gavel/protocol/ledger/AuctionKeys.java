@@ -4,6 +4,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One account's keys in one auction.
@@ -28,6 +29,11 @@ public record AuctionKeys(VerifyingKey key, List<VerifyingKey> revoked, boolean 
             }
         }
         return new AuctionKeys(keys.removeLast(), keys, suspended);
+    }
+
+    /** Every key that can have entries in the auction, oldest first. */
+    public List<VerifyingKey> all() {
+        return Stream.concat(revoked.stream(), Stream.of(key)).toList();
     }
 
     public KeyStatus status(VerifyingKey candidate) {

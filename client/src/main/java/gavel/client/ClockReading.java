@@ -1,0 +1,105 @@
+package gavel.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * The clocks of at least 2q - n validators, carried forward by this machine's stopwatch. Fewer than that may lie, so the
+ * (2q - n)th highest is no later than an honest one. In a quorum's answers it is also no earlier than an honest one.
+ */
+final class ClockReading {
+    /** This machine's two clocks at one moment. */
+    record Moment(long wallNs, long stopwatchNs) {
+        static Moment now() {
+            return new Moment(Times.nowNs(), System.nanoTime());
+        }
+    }
+
+    /** One validator's time, which it read between two readings of the stopwatch. */
+    record Sample(int validator, long clockNs, long askedNs, long answeredNs) {
+        Sample {
+            // So that a liar's time cannot overflow.
+            clockNs = Math.clamp(clockNs, 0, Long.MAX_VALUE / 2);
+        }
+
+        /** The stopwatch may run fast, so only the part of its time that has surely passed is added. */
+        long leastNs(Moment now) {
+            long sinceNs = now.stopwatchNs() - answeredNs;
+            return clockNs + sinceNs - sinceNs / DRIFT;
+        }
+
+        long mostNs(Moment now) {
+            long sinceNs = now.stopwatchNs() - askedNs;
+            return clockNs + sinceNs + sinceNs / DRIFT;
+        }
+    }
+
+    /** A stopwatch is taken to err by at most one part in so many, which is twice what a common crystal does. */
+    private static final long DRIFT = 5_000;
+
+    /** A stopwatch stands still in sleep. The wall clock then moves against it, as it also does when it is set. */
+    private static final Duration STEP = Duration.ofMillis(100);
+
+    /** A validator whose clock is off by more holds up receipts, or the close, for longer than a trader waits. */
+    private static final Duration ASTRAY = Duration.ofSeconds(5);
+
+    private final List<Sample> samples;
+    private final int overlap;
+    private final Moment began;
+
+    /** @param began before the first of the samples was asked for */
+    ClockReading(List<Sample> samples, int overlap, Moment began) {
+        this.samples = List.copyOf(samples);
+        this.overlap = overlap;
+        this.began = began;
+    }
+
+    int size() {
+        return samples.size();
+    }
+
+    Duration age(Moment now) {
+        return Duration.ofNanos(now.stopwatchNs() - began.stopwatchNs());
+    }
+
+    /** Whether the stopwatch has run all the time since. */
+    boolean isRunning(Moment now) {
+        return Math.abs(now.wallNs() - began.wallNs() - age(now).toNanos()) < STEP.toNanos();
+    }
+
+    /** The latest time that some honest validator's clock is known to have passed. */
+    long passedNs(Moment now) {
+        return Figures.<Long>of(samples.stream().map(sample -> sample.leastNs(now)), overlap)
+                .reached();
+    }
+
+    /** This machine's own time, corrected only as far as an honest validator bears out. */
+    long estimateNs(Moment now) {
+        long notYetNs = Figures.<Long>of(samples.stream().map(sample -> sample.mostNs(now)), overlap)
+                .notExceeded();
+        return Math.max(passedNs(now), Math.min(now.wallNs(), notYetNs));
+    }
+
+    /** Names the validators whose clocks are far from the estimate, if there are any. */
+    Optional<String> strays(Moment now) {
+        long nowNs = estimateNs(now);
+        return Optional.of(samples.stream()
+                        .flatMap(sample -> stray(sample, now, nowNs).stream())
+                        .collect(Collectors.joining(", and ")))
+                .filter(text -> !text.isEmpty());
+    }
+
+    private static Optional<String> stray(Sample sample, Moment now, long nowNs) {
+        long aheadNs = Math.clamp(nowNs, sample.leastNs(now), sample.mostNs(now)) - nowNs;
+        return Math.abs(aheadNs) < ASTRAY.toNanos()
+                ? Optional.empty()
+                : Optional.of("validator %d's clock is %,d s %s the others'"
+                        .formatted(
+                                sample.validator(),
+                                TimeUnit.NANOSECONDS.toSeconds(Math.abs(aheadNs)),
+                                aheadNs > 0 ? "ahead of" : "behind"));
+    }
+}

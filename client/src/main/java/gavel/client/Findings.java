@@ -1,0 +1,109 @@
+package gavel.client;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.SlotMarks;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.wire.Digest;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What one search has been shown and believes. A liar can add nothing: an entry must be signed by the asker's own key, or
+ * by one that 2q - n validators call the account's. Thread-safe.
+ */
+final class Findings {
+    private final Digest auction;
+    private final int shard;
+    private final int overlap;
+    private final VerifyingKey asker;
+    private final Map<Integer, AuctionKeys> keysByValidator = new HashMap<>();
+    private final BitSet denyingLines = new BitSet();
+    private final Map<Digest, Entries> found = new LinkedHashMap<>();
+    private volatile SlotMarks known;
+
+    Findings(Digest auction, int shard, int overlap, VerifyingKey asker, Collection<Digest> knownSlots) {
+        this.auction = auction;
+        this.shard = shard;
+        this.overlap = overlap;
+        this.asker = asker;
+        this.known = new SlotMarks(knownSlots.stream().mapToLong(SlotMarks::mark));
+    }
+
+    /** The slots that were known beforehand, and those found. */
+    SlotMarks known() {
+        return known;
+    }
+
+    /**
+     * Says whether the answer had a new entry, and throws if one is forged. It waits until their keys are vouched for,
+     * which a liar's never are.
+     */
+    boolean take(int validator, Replies.OwnEntries answer) throws InterruptedException {
+        Entries entries = Reader.verified(answer.entries(), answer.entries().count() <= Limits.OWN_ENTRIES);
+        Map<Digest, Entries> news = new LinkedHashMap<>();
+        IntStream.range(0, entries.count()).forEach(i -> news.put(entries.slot(auction, shard, i), entries.only(i)));
+        Set<VerifyingKey> signers =
+                news.values().stream().map(entry -> entry.key(0)).collect(Collectors.toCollection(HashSet::new));
+        awaitVouching(validator, answer, signers);
+        news.keySet().removeIf(slot -> known.has(SlotMarks.mark(slot)));
+        if (news.isEmpty()) {
+            return false;
+        }
+        Entries all = Entries.concat(List.copyOf(news.values()));
+        Reader.verified(all, all.wellSigned(auction, shard).cardinality() == all.count());
+        synchronized (this) {
+            found.putAll(news);
+            known = known.plus(news.keySet().stream().mapToLong(SlotMarks::mark));
+        }
+        return true;
+    }
+
+    synchronized boolean isEmpty() {
+        return found.isEmpty();
+    }
+
+    synchronized FoundEntries report(OptionalLong timeNs, Optional<ClusterException> shortfall) {
+        return new FoundEntries(
+                Entries.concat(List.copyOf(found.values())),
+                vouched(keys -> keys.suspended() ? keys.all() : keys.revoked()),
+                vouched(keys -> keys.suspended() ? List.of() : List.of(keys.key())).stream()
+                        .findAny(),
+                denyingLines.cardinality() < overlap,
+                timeNs,
+                shortfall);
+    }
+
+    private synchronized void awaitVouching(int validator, Replies.OwnEntries answer, Set<VerifyingKey> signers)
+            throws InterruptedException {
+        keysByValidator.put(validator, answer.keys());
+        denyingLines.set(validator, !answer.hasLines());
+        notifyAll();
+        signers.remove(asker);
+        while (!signers.isEmpty() && !vouched(AuctionKeys::all).containsAll(signers)) {
+            wait();
+        }
+    }
+
+    /** The keys that are among these in the answers of 2q - n validators. */
+    private Set<VerifyingKey> vouched(Function<AuctionKeys, List<VerifyingKey>> these) {
+        Map<VerifyingKey, Long> witnesses = keysByValidator.values().stream()
+                .flatMap(keys -> these.apply(keys).stream().distinct())
+                .collect(Collectors.groupingBy(key -> key, HashMap::new, Collectors.counting()));
+        witnesses.values().removeIf(count -> count < overlap);
+        return Set.copyOf(witnesses.keySet());
+    }
+}
