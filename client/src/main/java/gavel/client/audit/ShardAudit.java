@@ -110,7 +110,7 @@ final class ShardAudit {
 
     private Revealed reveal(List<CheckedBatch> cut, Map<LaneId, long[]> amounts) {
         Register register = new Register(day.result().lots().size(), new SecureRandom().nextLong()).add(cut);
-        Paging paging = new Paging(new Standings(register, day.auction(), shard));
+        Paging paging = new Paging(Standings.of(register, day.auction(), shard));
         int parts = Runtime.getRuntime().availableProcessors();
         return new Revealed(
                 day.id(),

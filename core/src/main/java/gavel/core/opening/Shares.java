@@ -12,7 +12,6 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.tally.Page;
-import gavel.protocol.tally.Standing;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,7 @@ public final class Shares {
 
     /**
      * This validator's shares of one page of a lot's revealed set. The first page in shard 0 has the reserve too. Only
-     * a revealed row leads to a ciphertext, so a refused bid gets no share here either.
+     * a revealed row leads to a ciphertext, so a refused bid gets no share here either. Nor does a barred one.
      */
     public Optional<LotShares> lot(Digest auction, int lot, int page) {
         return Tables.FINISHED
@@ -55,7 +54,7 @@ public final class Shares {
     private Optional<LotShares.Sealed> sealed(Digest auction, Page page) {
         List<Entries> entries = new ArrayList<>();
         for (Page.Row row : page.rows()) {
-            if (row.standing() != Standing.BAD_SIGNATURE) {
+            if (row.standing().counts()) {
                 Optional<Entries> entry = entry(auction, row);
                 if (entry.isEmpty()) {
                     return Optional.empty();

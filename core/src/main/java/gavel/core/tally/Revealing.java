@@ -143,7 +143,7 @@ final class Revealing {
         self.closeTimes().reach(auction.listing(), Step.BATCHES);
         Register usable = forgetRestamped(taken);
         List<CheckedBatch> batches = takeUnfiled();
-        work(() -> new Paging(new Standings(usable.add(batches), auction, self.shard())), this::hash);
+        work(() -> new Paging(Standings.of(usable.add(batches), auction, self.shard())), this::hash);
     }
 
     /** In short jobs that yield to the opening, whose steps wait on one another, until only this is left. */

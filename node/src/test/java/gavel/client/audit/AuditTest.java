@@ -519,7 +519,7 @@ class AuditTest {
 
     /** Has a quorum sign shard 0's rows as made from these batches, with the victim's lane's amounts changed. */
     private void publishFalsely(List<CheckedBatch> batches, Consumer<long[]> change) {
-        Paging paging = new Paging(new Standings(new Register(2, 1).add(batches), day.auction(), 0));
+        Paging paging = new Paging(Standings.of(new Register(2, 1).add(batches), day.auction(), 0));
         Revealed rows = new Revealed(days.auction, List.of(paging.hash(0, 1).open(id -> {
             List<CheckedBatch> own = batches.stream()
                     .filter(batch -> batch.batch().header().lane().equals(id))

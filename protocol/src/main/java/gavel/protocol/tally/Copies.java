@@ -127,6 +127,10 @@ final class Copies {
         }
     }
 
+    boolean isVerified(int slot) {
+        return !unverified.get(slot);
+    }
+
     /** The slots with no copy whose signature verifies. */
     IntStream unverified() {
         return unverified.stream();
@@ -143,28 +147,9 @@ final class Copies {
         return stampNs != otherNs ? stampNs < otherNs : isBefore(get(slot), get(other));
     }
 
-    /** Puts a range of slots in rank order. They arrive nearly in it, and that takes about one comparison each. */
+    /** Puts a range of slots in rank order. */
     void sort(int[] slots, int from, int to) {
-        sort(slots, from, to, new int[(to - from) / 2]);
-    }
-
-    /** A merge sort that touches only where its halves overlap. The JDK sorts no ints by a comparator. */
-    private void sort(int[] slots, int from, int to, int[] spare) {
-        if (to - from < 2) {
-            return;
-        }
-        int middle = (from + to) >>> 1;
-        sort(slots, from, middle, spare);
-        sort(slots, middle, to, spare);
-        int next = middle;
-        int overlap = 0;
-        while (next > from && ranksBefore(slots[middle], slots[next - 1])) {
-            spare[overlap++] = slots[--next];
-        }
-        for (int right = middle; overlap > 0; ) {
-            slots[next++] =
-                    right < to && ranksBefore(slots[right], spare[overlap - 1]) ? slots[right++] : spare[--overlap];
-        }
+        IntSort.sort(slots, from, to, this::ranksBefore);
     }
 
     private Copy earlier(Copy one, Copy other) {

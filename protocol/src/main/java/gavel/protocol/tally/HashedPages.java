@@ -10,7 +10,7 @@ import java.util.function.Function;
  * but not the page: that is a tenth of the memory, and encoding a page again costs little.
  */
 public final class HashedPages {
-    /** Nobody vouches for a badly signed bid's amount, so it is not published under an account's name. */
+    /** For a row that does not {@link Standing#counts count}, whose amount is not published under an account's name. */
     private static final short NO_LANE = -1;
 
     final Paging paging;
@@ -85,6 +85,12 @@ public final class HashedPages {
         return cents;
     }
 
+    /** One slot's amount, out of every lane's. */
+    long amount(int slot, long[][] byLane) {
+        Copies.Copy copy = copies.get(slot);
+        return byLane[copy.lane()][copy.place()];
+    }
+
     /** A lot at a time, so that its rows are fetched from memory once. */
     private void hash(int lot, PageEncoder encoder) {
         int from = paging.firstRow(paging.firstLeaf(lot)) - fromRow;
@@ -102,7 +108,7 @@ public final class HashedPages {
         for (int at = from; at < to; at++) {
             int slot = slots[at];
             Copies.Copy copy = copies.get(slot);
-            lanes[at] = standings.standing(slot) == Standing.BAD_SIGNATURE ? NO_LANE : (short) copy.lane();
+            lanes[at] = standings.standing(slot).counts() ? (short) copy.lane() : NO_LANE;
             places[at] = copy.place();
         }
     }

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
@@ -18,6 +19,9 @@ public final class OpenedPages {
     /** For each lot of the run. */
     private final int[] bestSlots;
 
+    /** The slot whose rank the best has in a tie. */
+    private final int[] bestTieSlots;
+
     /** {@link Amounts#UNOPENABLE}, which is below every amount, for a lot with no valid bid here. */
     private final long[] bestCents;
 
@@ -26,6 +30,7 @@ public final class OpenedPages {
         this.byLane = byLane;
         this.leaves = new byte[(pages.toLeaf - pages.fromLeaf) * Digest.SIZE];
         this.bestSlots = new int[pages.toLot - pages.fromLot];
+        this.bestTieSlots = new int[bestSlots.length];
         this.bestCents = new long[bestSlots.length];
         Arrays.fill(bestCents, Amounts.UNOPENABLE);
         for (int leaf = pages.fromLeaf; leaf < pages.toLeaf; leaf++) {
@@ -38,9 +43,16 @@ public final class OpenedPages {
     /** The best valid bid on one of its lots. */
     Optional<Offer> best(int lot) {
         int at = lot - pages.fromLot;
-        return bestCents[at] == Amounts.UNOPENABLE
-                ? Optional.empty()
-                : Optional.of(pages.paging.standings().offer(bestSlots[at], bestCents[at]));
+        if (bestCents[at] == Amounts.UNOPENABLE) {
+            return Optional.empty();
+        }
+        Standings standings = pages.paging.standings();
+        Register register = standings.register();
+        return Optional.of(new Offer(
+                register.slot(bestSlots[at]),
+                standings.name(register.key(bestSlots[at])),
+                new Money(bestCents[at]),
+                register.copies().rank(bestTieSlots[at], standings.shard())));
     }
 
     byte[] encodedAmounts(int leaf) {
@@ -53,12 +65,20 @@ public final class OpenedPages {
         int first = paging.firstRow(leaf);
         for (int i = 0; i < cents.length; i++) {
             int slot = pages.slot(first + i);
-            if (cents[i] >= bestCents[lot]
-                    && isValid(slot, cents[i])
-                    && (cents[i] > bestCents[lot] || paging.standings().winsTie(slot, bestSlots[lot]))) {
-                bestSlots[lot] = slot;
-                bestCents[lot] = cents[i];
+            if (cents[i] >= bestCents[lot] && isValid(slot, cents[i])) {
+                offer(lot, slot, cents[i]);
             }
+        }
+    }
+
+    /** Takes a valid bid that is no lower than the best so far. */
+    private void offer(int at, int slot, long cents) {
+        Standings standings = pages.paging.standings();
+        int tieSlot = standings.tieSlot(slot, other -> pages.amount(other, byLane));
+        if (cents > bestCents[at] || standings.register().ranksBefore(tieSlot, bestTieSlots[at])) {
+            bestSlots[at] = slot;
+            bestTieSlots[at] = tieSlot;
+            bestCents[at] = cents;
         }
     }
 

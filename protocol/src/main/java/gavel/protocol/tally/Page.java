@@ -26,7 +26,7 @@ public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) 
      * One slot.
      *
      * @param account empty if the key is not that of an account that may bid in this auction and shard
-     * @param replaces the slot that this one withdraws or replaces
+     * @param replaces the entry below this one on its line. Before lines, it was the slot that a change named
      */
     public record Row(
             Digest slot, String account, Money deposit, Rank rank, Optional<Digest> replaces, Standing standing) {}

@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 
 /**
  * Writes the {@link Wire} encoding of a {@link Page} with no object for each row. For one thread. Each step takes a
@@ -55,10 +56,10 @@ final class PageEncoder {
         at = paging.names().write(register.key(slot), bytes, at);
         at = putLong(at, register.depositCents(slot));
         at = putRank(at, slot);
-        boolean isChange = register.isChange(slot);
-        bytes[at++] = (byte) (isChange ? 1 : 0);
-        if (isChange) {
-            at = putDigest(at, register.change(slot).original());
+        Optional<Digest> replaces = standings.replaces(slot);
+        bytes[at++] = (byte) (replaces.isPresent() ? 1 : 0);
+        if (replaces.isPresent()) {
+            at = putDigest(at, replaces.get());
         }
         bytes[at++] = (byte) standings.standing(slot).ordinal();
         return at;

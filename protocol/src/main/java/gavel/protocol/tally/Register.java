@@ -1,8 +1,9 @@
 package gavel.protocol.tally;
 
 import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.wire.Digest;
@@ -14,14 +15,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One shard's slots, each with a number and all that its row needs, grouped by lot and by key. Nothing here depends on
+ * One shard's slots, each with a number and all that its row needs, grouped by lot, by key and by line. Nothing here depends on
  * funds or on the order of filing, so it is done during bidding. A slot is the hash of its entry's header, so all its
  * copies have one lot, key and deposit. For one thread at a time.
  */
 public final class Register {
     // A slot's columns.
     private static final int DEPOSIT = Copies.COLUMNS;
-    private static final int PREVIOUS_AND_KEY = DEPOSIT + 1;
+    private static final int REVISION = DEPOSIT + 1;
+    private static final int PREVIOUS_AND_KEY = REVISION + 1;
 
     // A key's columns. Its slots are a chain back from the latest, by their numbers plus one.
     private static final int TOTAL_DEPOSITS = 0;
@@ -41,22 +43,18 @@ public final class Register {
     private final SlotTable slots;
     private final SlotTable keyNumbers;
     private final Copies copies;
+    private final Lines lines = new Lines(this);
 
-    /** By lane and batch number. What a change says is read from these bytes, which the lanes hold anyway. */
+    /** By lane and batch number. What is seldom needed of an entry is read from these bytes, which the lanes hold anyway. */
     private final List<List<Entries>> entriesByLane = new ArrayList<>();
 
-    /** The slots in {@link #changes}, which every row has to ask about. */
-    private final BitSet naming = new BitSet();
-
     private final BitSet withdrawals = new BitSet();
-    private final BitSet affirmations = new BitSet();
+    private final BitSet retired = new BitSet();
 
     private final int[] rows;
     private final int[][] blocksByLot;
     private int[] lotsByBlock = {};
     private int blocks;
-    private int[] changes = {};
-    private int changeCount;
 
     /** @param salt secret from bidders. It changes no outcome. */
     public Register(int lots, long salt) {
@@ -89,8 +87,12 @@ public final class Register {
         return copies;
     }
 
+    Lines lines() {
+        return lines;
+    }
+
     /** Every slot's number is below this. */
-    int numbers() {
+    public int numbers() {
         return blocks * block;
     }
 
@@ -106,12 +108,18 @@ public final class Register {
     /** Writes the lot's slots in the order of their filing. */
     void slotsOfLot(int lot, int[] into, int from) {
         for (int row = 0; row < rows[lot]; row++) {
-            into[from + row] = blocksByLot[lot][row / block] * block + row % block;
+            into[from + row] = numberOf(lot, row);
         }
     }
 
+    /** Every slot, lot by lot. */
+    public IntStream slots() {
+        return IntStream.range(0, lots())
+                .flatMap(lot -> IntStream.range(0, rows[lot]).map(row -> numberOf(lot, row)));
+    }
+
     /** In the order of their filing. */
-    int[] slotsOfKey(int key) {
+    public int[] slotsOfKey(int key) {
         int[] latestFirst = IntStream.iterate(
                         (int) keyNumbers.get(key, LATEST) - 1,
                         slot -> slot >= 0,
@@ -123,12 +131,12 @@ public final class Register {
     }
 
     /** The deposits of all the key's slots, whether or not they count. */
-    long totalDepositsCents(int key) {
+    public long totalDepositsCents(int key) {
         return keyNumbers.get(key, TOTAL_DEPOSITS);
     }
 
     /** Every key's number is below this. */
-    int keyCount() {
+    public int keyCount() {
         return keyNumbers.size();
     }
 
@@ -137,16 +145,16 @@ public final class Register {
         return new VerifyingKey(words.w0(), words.w1(), words.w2(), words.w3());
     }
 
-    long salt() {
+    public long salt() {
         return salt;
     }
 
     /** The slot's number, or {@link SlotTable#ABSENT}. */
-    int find(Digest slot) {
+    public int find(Digest slot) {
         return slots.find(slot);
     }
 
-    Digest slot(int number) {
+    public Digest slot(int number) {
         return slots.slot(number);
     }
 
@@ -154,53 +162,64 @@ public final class Register {
         return lotsByBlock[number / block];
     }
 
-    int key(int number) {
+    public int key(int number) {
         return (int) slots.get(number, PREVIOUS_AND_KEY);
     }
 
-    long depositCents(int number) {
+    public long depositCents(int number) {
         return slots.get(number, DEPOSIT);
     }
 
-    /** Whether it withdraws or replaces a slot. */
-    boolean isChange(int number) {
-        return naming.get(number);
+    public long revision(int number) {
+        return slots.get(number, REVISION);
     }
 
-    Change change(int number) {
+    public boolean isWithdrawal(int number) {
+        return withdrawals.get(number);
+    }
+
+    IntStream withdrawals() {
+        return withdrawals.stream();
+    }
+
+    /** See {@link Entries#isRetired}. */
+    public boolean isRetired(int number) {
+        return retired.get(number);
+    }
+
+    /** In the order of their numbers. */
+    public IntStream retired() {
+        return retired.stream();
+    }
+
+    Line line(int number) {
+        return entries(number).line(index(number), slot(number));
+    }
+
+    Precedence precedence(int number) {
+        return new Precedence(revision(number), isWithdrawal(number), slot(number));
+    }
+
+    /** A batch that has the slot's entry, at {@link #index}. */
+    public Entries entries(int number) {
         Copies.Copy copy = copies.get(number);
-        return entries(copy).change(copy.index()).orElseThrow();
-    }
-
-    IntStream affirmations() {
-        return affirmations.stream();
-    }
-
-    boolean isAffirmation(int number) {
-        return affirmations.get(number);
-    }
-
-    /** The number of the slot that an affirmation lets stand, or {@link SlotTable#ABSENT}. */
-    int affirmed(int number) {
-        Copies.Copy copy = copies.get(number);
-        return find(entries(copy).affirms(copy.index()).orElseThrow());
-    }
-
-    private Entries entries(Copies.Copy copy) {
         return entriesByLane.get(copy.lane()).get(copy.batch());
     }
 
-    /** The slots that are changes, in the order of their filing. */
-    IntStream changes() {
-        return Arrays.stream(changes, 0, changeCount);
+    public int index(int number) {
+        return copies.get(number).index();
     }
 
-    int changeCount() {
-        return changeCount;
+    public boolean ranksBefore(int number, int other) {
+        return copies.ranksBefore(number, other);
     }
 
-    boolean isWithdrawal(int number) {
-        return withdrawals.get(number);
+    public void sortByRank(int[] numbers) {
+        copies.sort(numbers, 0, numbers.length);
+    }
+
+    private int numberOf(int lot, int row) {
+        return blocksByLot[lot][row / block] * block + row % block;
     }
 
     private void file(CheckedBatch checked) {
@@ -209,17 +228,21 @@ public final class Register {
         keep(lane, checked.batch().header().number(), entries);
         for (int index = 0; index < entries.count(); index++) {
             int lot = entries.lot(index);
-            int unused = rows[lot] % block == 0
-                    ? numbers()
-                    : blocksByLot[lot][rows[lot] / block] * block + rows[lot] % block;
-            int number = slots.add(checked.slot(index), unused);
+            int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
+            Digest slot = checked.slot(index);
+            int number = slots.add(slot, unused);
             Copies.Copy copy = new Copies.Copy(checked.batch(), lane, index);
+            boolean verified = checked.wellSigned().get(index);
+            boolean wasVerified = number != unused && copies.isVerified(number);
             if (number == unused) {
                 addToLot(lot);
                 describe(number, entries, index);
-                copies.addFirst(number, copy, checked.wellSigned().get(index));
+                copies.addFirst(number, copy, verified);
             } else {
-                copies.addAnother(number, copy, checked.wellSigned().get(index));
+                copies.addAnother(number, copy, verified);
+            }
+            if (verified && !wasVerified && !isRetired(number)) {
+                lines.add(number, entries.line(index, slot));
             }
         }
     }
@@ -247,17 +270,15 @@ public final class Register {
         int key = number(entries.key(index));
         long depositCents = entries.depositCents(index);
         slots.set(number, DEPOSIT, depositCents);
+        slots.set(number, REVISION, entries.revision(index));
         slots.set(number, PREVIOUS_AND_KEY, keyNumbers.get(key, LATEST) << Integer.SIZE | key);
         keyNumbers.set(key, LATEST, number + 1L);
         keyNumbers.set(key, TOTAL_DEPOSITS, Math.min(MOST_CENTS, totalDepositsCents(key) + depositCents));
-        if (entries.replaces(index).isPresent()) {
-            changes = with(changes, changeCount++, number);
-            naming.set(number);
-        }
         if (entries.isWithdrawal(index)) {
             withdrawals.set(number);
-        } else if (!entries.isSealed(index)) {
-            affirmations.set(number);
+        }
+        if (entries.isRetired(index)) {
+            retired.set(number);
         }
     }
 

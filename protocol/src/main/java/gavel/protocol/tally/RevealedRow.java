@@ -11,8 +11,8 @@ import java.util.Optional;
  * One slot of a lot's revealed set.
  *
  * @param account empty if the key is not that of an account that may bid in this auction and shard
- * @param amount empty for a withdrawal, and for a bid that is badly signed or cannot be opened
- * @param replaces the slot that this one withdraws or replaces
+ * @param amount empty for a withdrawal, and for a bid that is badly signed, is barred or cannot be opened
+ * @param replaces the entry below this one on its line. Before lines, it was the slot that a change named
  */
 public record RevealedRow(
         String lot,

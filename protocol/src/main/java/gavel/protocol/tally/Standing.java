@@ -1,6 +1,6 @@
 package gavel.protocol.tally;
 
-/** What the bytes in the cut and the funds at the close decide about a slot, before any amount is known. */
+/** What the bytes in the cut and the funds at the close decide about a slot, before any amount is known. The ordinals are stored. */
 public enum Standing {
     /** A bid that holds its deposit. */
     FUNDED,
@@ -8,14 +8,19 @@ public enum Standing {
     BAD_SIGNATURE,
     /** A bid whose deposit no longer fitted its account's funds. */
     UNFUNDED,
-    /** A bid that its account withdrew or replaced. */
+    /** A bid that a later value of its line overrides. */
     WITHDRAWN,
-    /** A withdrawal that took its bid out, or an affirmation that let it stand. */
+    /** A withdrawal that is its line's last word. */
     APPLIED,
-    /** A change that came second with its revision, or a withdrawal or affirmation that was overridden or had no bid to act on. */
+    /** A withdrawal that is overridden, or an entry of a form that this auction does not take. */
     VOID,
     /** An entry under a key that was revoked while the auction was open. */
     REVOKED,
     /** An entry of an account that was suspended while the auction was open. */
-    SUSPENDED
+    SUSPENDED;
+
+    /** Whether the entry is its account's word. Any other may be a forger's or a thief's, and gets no amount and no shares. */
+    public boolean counts() {
+        return this != BAD_SIGNATURE && this != REVOKED && this != SUSPENDED;
+    }
 }

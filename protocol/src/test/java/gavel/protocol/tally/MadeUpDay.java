@@ -1,5 +1,7 @@
 package gavel.protocol.tally;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
@@ -8,7 +10,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
-import gavel.protocol.bid.Change;
+import gavel.protocol.bid.AnyHeader;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchHeader;
@@ -21,17 +23,21 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,7 +46,11 @@ import java.util.stream.Stream;
 
 /** Cuts made of chosen entries, with signatures and amounts declared instead of computed. */
 final class MadeUpDay {
-    /** An entry, with what checking and opening it would find. */
+    /**
+     * An entry, with what checking and opening it would find.
+     *
+     * @param replaces the 32 bytes that start with its line, or before lines the slot that it changes
+     */
     record Entry(
             int account,
             int lot,
@@ -80,15 +90,36 @@ final class MadeUpDay {
 
     record Ranked(Entry entry, Rank rank) {}
 
+    /** A set of rules, written for reading and not for speed. */
+    interface Model {
+        List<RevealedRow> rows(int lot, long reserve);
+
+        Rank tieRank(Digest slot);
+    }
+
+    /** The release that lists the auction, and so chooses its rules. */
+    enum Release {
+        V2,
+        V3,
+        CURRENT
+    }
+
+    /** An entry whose account is this much higher is under the key that {@link #revoke} gave the account. */
+    static final int NEW_KEY = 1_000_000;
+
     final Cluster cluster;
     final Auction auction;
 
+    private final Release release;
+    private final Ledger ledger;
+    private final SigningKey exchange;
+
     /** Accounts numbered from {@code funds.length} on are not enrolled. */
     MadeUpDay(int shards, int lots, long[] funds) {
-        this(shards, lots, funds, true);
+        this(shards, lots, funds, Release.CURRENT);
     }
 
-    MadeUpDay(int shards, int lots, long[] funds, boolean listedSinceUpgrade) {
+    MadeUpDay(int shards, int lots, long[] funds, Release release) {
         SplittableRandom random = new SplittableRandom(1);
         List<SigningKey> keys =
                 Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
@@ -105,33 +136,45 @@ final class MadeUpDay {
                 Ceremony.runInMemory(roster.id(), 2, keys, random).getFirst().key());
         Listing listing = new Listing(
                 "day",
-                1,
+                2,
                 IntStream.range(0, lots)
                         .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
                         .toList());
         Ciphertext reserve = new Sealer(cluster, listing.id(cluster))
                 .reserves(List.of(Money.ZERO), random)
                 .getFirst();
-        Ledger ledger = new Ledger(cluster);
-        Stream.of(
-                        new Instruction.Enrol(IntStream.range(0, funds.length)
-                                .mapToObj(account ->
-                                        new Instruction.Enrolment(name(account), key(account), Optional.empty()))
-                                .toList()),
-                        new Instruction.Credit(
-                                "funds",
-                                IntStream.range(0, funds.length)
-                                        .mapToObj(account ->
-                                                new Instruction.Transfer(name(account), new Money(funds[account])))
-                                        .toList()),
-                        new Instruction.ListAuction(listing, Collections.nCopies(lots, reserve)))
-                .map(instruction -> Order.sign(cluster, keys.getFirst(), 1, instruction))
-                .forEach(order -> ledger.apply(List.of(listedSinceUpgrade ? order : new Command.OrderV1(order))));
+        this.release = release;
+        ledger = new Ledger(cluster);
+        exchange = keys.getFirst();
+        order(new Instruction.Enrol(IntStream.range(0, funds.length)
+                .mapToObj(account -> new Instruction.Enrolment(name(account), key(account), Optional.empty()))
+                .toList()));
+        order(new Instruction.Credit(
+                "funds",
+                IntStream.range(0, funds.length)
+                        .mapToObj(account -> new Instruction.Transfer(name(account), new Money(funds[account])))
+                        .toList()));
+        Instruction.ListAuction terms = new Instruction.ListAuction(listing, Collections.nCopies(lots, reserve));
+        order(release == Release.CURRENT ? terms : new Instruction.ListAuctionV1(terms));
         auction = ledger.auction(listing.id(cluster)).orElseThrow();
     }
 
+    MadeUpDay revoke(int account) {
+        return order(new Instruction.Revoke(name(account), key(account + NEW_KEY)));
+    }
+
+    MadeUpDay suspend(int account) {
+        return order(new Instruction.Suspend(name(account), true));
+    }
+
+    private MadeUpDay order(Instruction instruction) {
+        Order order = Order.sign(cluster, exchange, 1, instruction);
+        ledger.apply(List.of(release == Release.V2 ? new Command.OrderV1(order) : order));
+        return this;
+    }
+
     static String name(int account) {
-        return "trader-" + account;
+        return "trader-" + account % NEW_KEY;
     }
 
     static Digest slot(RandomGenerator random) {
@@ -187,12 +230,100 @@ final class MadeUpDay {
             register.add(List.of(checked.stamped(checked.batch().stampNs() + Math.max(0, random.nextInt(-9, 9)))));
         }
         register.add(cut.batches());
-        Paging paging = new Paging(new Standings(register, auction, shard));
+        Paging paging = new Paging(Standings.of(register, auction, shard));
         return new Revealed(
                 auction.id(),
                 IntStream.range(0, parts)
                         .mapToObj(part -> paging.hash(part, parts).open(cut.amounts()::get))
                         .toList());
+    }
+
+    /** A cut of one lane, in one shard. */
+    Revealed reveal(List<Entry> inRankOrder) {
+        return reveal(0, cut(0, inRankOrder, 1, 3, new SplittableRandom(5), _ -> {}), 2);
+    }
+
+    /** The first lot's, if its reserve is 0. */
+    List<RevealedRow> rows(List<Entry> inRankOrder) {
+        Revealed revealed = reveal(inRankOrder);
+        return revealed.page(0).rows(result(revealed).lots().getFirst());
+    }
+
+    List<Status> statuses(List<Entry> inRankOrder) {
+        return rows(inRankOrder).stream().map(RevealedRow::status).toList();
+    }
+
+    Result result(Revealed revealed) {
+        return Result.merge(auction.listing(), new long[auction.listing().lots().size()], List.of(revealed.tally()));
+    }
+
+    /** Tallies the entries in their accounts' shards, on random lanes, and holds every row and winner against a model. */
+    List<RevealedRow> checkedRows(List<Entry> entries, SplittableRandom dice, Function<List<Ranked>, Model> naive) {
+        long[] reserves = dice.longs(auction.listing().lots().size(), -1, 9).toArray();
+        List<Ranked> ranked = new ArrayList<>();
+        List<Revealed> shards = new ArrayList<>();
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            int home = shard;
+            List<Entry> local = entries.stream()
+                    .filter(entry -> cluster.shardOf(name(entry.account())) == home)
+                    .toList();
+            shards.add(reveal(shard, cut(shard, local, 3, 5, dice, ranked::add), 1 + dice.nextInt(7)));
+        }
+        Result result = Result.merge(
+                auction.listing(),
+                reserves,
+                shards.stream().map(Revealed::tally).toList());
+        Model model = naive.apply(ranked);
+        List<RevealedRow> all = new ArrayList<>();
+        for (int lot = 0; lot < reserves.length; lot++) {
+            List<RevealedRow> rows =
+                    RevealedRow.all(lot(result, lot), pages(shards, lot)).orElseThrow();
+            assertThat(rows).isEqualTo(model.rows(lot, reserves[lot]));
+            assertThat(result.lots().get(lot).winner())
+                    .isEqualTo(rows.stream()
+                            .filter(row -> row.status() == Status.WON)
+                            .map(row -> new Offer(
+                                    row.slot(), row.account(), row.amount().orElseThrow(), model.tieRank(row.slot())))
+                            .findAny());
+            all.addAll(rows);
+        }
+        return all;
+    }
+
+    /** The deposits that an account's rows hold. */
+    static long heldCents(List<RevealedRow> rows, int account) {
+        Set<Status> holding = EnumSet.of(Status.WON, Status.LOST, Status.OVER_DEPOSIT, Status.UNOPENABLE);
+        return rows.stream()
+                .filter(row -> row.account().equals(name(account)) && holding.contains(row.status()))
+                .mapToLong(row -> row.deposit().cents())
+                .sum();
+    }
+
+    /** Every order of every choice of these. */
+    static Stream<List<Entry>> arrivals(List<Entry> entries) {
+        return entries.stream()
+                .flatMap(first -> Stream.concat(
+                                Stream.of(List.<Entry>of()),
+                                arrivals(entries.stream()
+                                        .filter(other -> !other.equals(first))
+                                        .toList()))
+                        .map(rest ->
+                                Stream.concat(Stream.of(first), rest.stream()).toList()));
+    }
+
+    static ProvedLot lot(Result result, int lot) {
+        return new ProvedLot(
+                result.summary(),
+                new Certificate(List.of()),
+                result.lots().get(lot),
+                result.tree().path(lot));
+    }
+
+    private static List<ProvedPage> pages(List<Revealed> shards, int lot) {
+        return shards.stream()
+                .flatMap(shard -> IntStream.range(shard.firstLeaf(lot), shard.firstLeaf(lot + 1))
+                        .mapToObj(shard::page))
+                .toList();
     }
 
     private static VerifyingKey key(int account) {
@@ -205,13 +336,14 @@ final class MadeUpDay {
         BitSet signed = new BitSet();
         for (int i = 0; i < run.size(); i++) {
             Entry entry = run.get(i);
-            Entries.putHeader(
+            AnyHeader.put(
                     bytes.position(i * Entries.SIZE),
                     entry.withdrawal() || entry.affirms().isPresent(),
                     entry.lot(),
                     key(entry.account()),
-                    new Money(entry.deposit()),
-                    entry.replaces().map(original -> new Change(original, entry.revision())));
+                    entry.deposit(),
+                    entry.replaces().orElse(Digest.ZERO),
+                    entry.revision());
             entry.affirms().ifPresent(bid -> bytes.put(bid.bytes()));
             entry.slot().write(slots, i * Digest.SIZE);
             signed.set(i, entry.signed());

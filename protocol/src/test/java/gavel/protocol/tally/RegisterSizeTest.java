@@ -2,7 +2,10 @@ package gavel.protocol.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.bid.Revision;
+import gavel.protocol.legacy.LeastDeposits;
 import gavel.protocol.tally.MadeUpDay.Entry;
+import gavel.wire.Digest;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -36,6 +39,26 @@ class RegisterSizeTest {
     @Test
     void noChangeHasAnObjectOfItsOwn() {
         Register register = register(1, Stream.generate(() -> entry(0, 0, true)).limit(ENTRIES));
+        assertThat(objectsIn(register)).isLessThan(ENTRIES / 10);
+    }
+
+    @Test
+    void norHasALine() {
+        Register register = register(
+                1,
+                IntStream.range(0, ENTRIES)
+                        .mapToObj(i -> new Entry(
+                                0,
+                                0,
+                                1,
+                                1,
+                                Optional.of(new Digest(0, 1 + i / 2, 0, 0)),
+                                Revision.LEAST + random.nextInt(9),
+                                false,
+                                true,
+                                MadeUpDay.slot(random))));
+        register.lines().putInOrder();
+        assertThat(register.lines().overridden()).hasSize(ENTRIES / 2);
         assertThat(objectsIn(register)).isLessThan(ENTRIES / 10);
     }
 

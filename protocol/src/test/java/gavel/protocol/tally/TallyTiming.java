@@ -48,7 +48,7 @@ public final class TallyTiming {
             System.out.print("round " + round + ", in ms:");
             Register register = new Register(LOTS, random.nextLong());
             timed("register", () -> arriving.stream().map(register::add).toList());
-            Standings standings = timed("| standings", () -> new Standings(register, day.auction, 0));
+            Standings standings = timed("| standings", () -> Standings.of(register, day.auction, 0));
             Paging paging = timed("names", () -> new Paging(standings));
             List<HashedPages> pages = timed("pages", () -> inParts(part -> paging.hash(part, PARTS)));
             List<OpenedPages> opened =

@@ -1,6 +1,7 @@
-package gavel.protocol.tally;
+package gavel.protocol.legacy;
 
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.tally.Register;
 import gavel.wire.Digest;
 
 /**
@@ -9,12 +10,14 @@ import gavel.wire.Digest;
  */
 final class LatestChanges {
     private final Register register;
+    private final Changes changes;
 
     /** Open addressing, and at most half full. A cell is a change's number plus one, or 0 if it is free. */
     private final int[] cells;
 
     LatestChanges(Register register, int most) {
         this.register = register;
+        this.changes = new Changes(register);
         this.cells = new int[2 * most + 1];
     }
 
@@ -33,14 +36,14 @@ final class LatestChanges {
     }
 
     private int probe(int change) {
-        return probe(register.key(change), register.change(change).original());
+        return probe(register.key(change), changes.original(change));
     }
 
     private int probe(int key, Digest original) {
         int at = Math.floorMod(SlotTable.hash(original, register.salt() + key), cells.length);
         while (cells[at] != 0
                 && !(register.key(cells[at] - 1) == key
-                        && register.change(cells[at] - 1).original().equals(original))) {
+                        && changes.original(cells[at] - 1).equals(original))) {
             at = (at + 1) % cells.length;
         }
         return at;

@@ -18,8 +18,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The rules written for reading, not speed. It knows nothing of shards, and recounts the deposits at every step. */
-final class NaiveRules {
+/** The rules of releases up to 3.0.0. It knows nothing of shards, and recounts the deposits at every step. */
+final class NaiveChains implements MadeUpDay.Model {
     private final long[] funds;
     private final boolean listedSinceUpgrade;
     private final List<Ranked> counted;
@@ -33,7 +33,7 @@ final class NaiveRules {
     /** For an affirmation of a bid that had been out, the one that brought it back. */
     private final Map<Entry, Entry> comebacks = new HashMap<>();
 
-    NaiveRules(List<Ranked> cut, long[] funds, boolean listedSinceUpgrade) {
+    NaiveChains(List<Ranked> cut, long[] funds, boolean listedSinceUpgrade) {
         this.listedSinceUpgrade = listedSinceUpgrade;
         this.funds = funds;
         this.counted = cut.stream()
@@ -52,7 +52,8 @@ final class NaiveRules {
         walk.forEach(this::apply);
     }
 
-    List<RevealedRow> rows(int lot, long reserve) {
+    @Override
+    public List<RevealedRow> rows(int lot, long reserve) {
         List<Ranked> rows =
                 counted.stream().filter(row -> row.entry().lot() == lot).toList();
         Optional<Ranked> winner = rows.stream()
@@ -67,7 +68,8 @@ final class NaiveRules {
                 .toList();
     }
 
-    Rank tieRank(Digest slot) {
+    @Override
+    public Rank tieRank(Digest slot) {
         Ranked bid = ranked(slot);
         return Stream.concat(
                         Stream.of(bid.entry()),

@@ -1,6 +1,7 @@
-package gavel.protocol.tally;
+package gavel.protocol.legacy;
 
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.tally.Register;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -13,7 +14,7 @@ import java.util.function.IntUnaryOperator;
  *
  * <p>Liars can fill their lanes with one account's changes, so it keeps no object for each.
  */
-final class LeastDeposits {
+public final class LeastDeposits {
     /** In the order of their numbers. */
     private final int[] slots;
 
@@ -26,18 +27,16 @@ final class LeastDeposits {
     private final long[] least;
 
     /** @param inRankOrder all of one key */
-    LeastDeposits(Register register, int[] inRankOrder) {
-        int[] changes = Arrays.stream(inRankOrder).filter(register::isChange).toArray();
+    public LeastDeposits(Register register, int[] inRankOrder) {
+        Changes all = new Changes(register);
+        int[] changes = Arrays.stream(inRankOrder).filter(all::isChange).toArray();
         LatestChanges groups = new LatestChanges(register, changes.length);
         Arrays.stream(changes).forEach(groups::put);
         this.slots = Arrays.stream(inRankOrder).sorted().toArray();
         this.takenCents = new long[slots.length];
-        long[] revisions = Arrays.stream(changes)
-                .mapToLong(slot -> register.change(slot).revision())
-                .sorted()
-                .toArray();
-        IntUnaryOperator position =
-                slot -> Arrays.binarySearch(revisions, register.change(slot).revision());
+        long[] revisions =
+                Arrays.stream(changes).mapToLong(register::revision).sorted().toArray();
+        IntUnaryOperator position = slot -> Arrays.binarySearch(revisions, register.revision(slot));
         this.places = Arrays.stream(changes)
                 .mapToLong(slot -> place(groups.beside(slot), position.applyAsInt(slot)))
                 .sorted()
@@ -51,7 +50,7 @@ final class LeastDeposits {
             if (naming != SlotTable.ABSENT) {
                 cents = Math.min(cents, leastFrom(naming, 0));
             }
-            if (register.isChange(slot)) {
+            if (all.isChange(slot)) {
                 int group = groups.beside(slot);
                 int revision = position.applyAsInt(slot);
                 cents = Math.min(cents, leastFrom(group, revision + 1));

@@ -1,0 +1,120 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.LineRules;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.SlotTable;
+import gavel.wire.Digest;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * Chains the slots of each line as they are filed, the latest on top. Most arrive in order of {@link Precedence}, and only
+ * the other lines are sorted after the close. Finding a late slot's place at once would let a sender who files a long line
+ * backwards cost the square of its length.
+ *
+ * <p>The table has only hashes and slots' numbers. A line's 16 bytes are read from its entries, which the lanes hold anyway.
+ */
+final class Lines implements LineRules.Table {
+    private static final int PART_BITS = 8;
+
+    private final Register register;
+
+    /** Open addressing. A cell is the hash's low 32 bits over the number of a line's last slot plus one, or 0 if it is free. */
+    private final long[][] parts = new long[1 << PART_BITS][4];
+
+    private final int[] partSizes = new int[1 << PART_BITS];
+
+    /** By slot: the one below it, plus one. */
+    private int[] below = {};
+
+    private final BitSet overridden = new BitSet();
+
+    /** The slots from which the way down their line is out of order. */
+    private final BitSet disordered = new BitSet();
+
+    Lines(Register register) {
+        this.register = register;
+    }
+
+    /** Takes each slot once, when a copy's signature has verified: a forgery must override nothing. */
+    void add(int slot, Line line) {
+        long hash = SlotTable.hash(
+                new Digest(line.high(), line.low(), register.key(slot), register.lot(slot)), register.salt());
+        int which = (int) (hash >>> (Long.SIZE - PART_BITS));
+        long[] part = parts[which];
+        int at = (int) hash & (part.length - 1);
+        while (part[at] != 0
+                && !((int) (part[at] >>> Integer.SIZE) == (int) hash && isOnLine((int) part[at] - 1, slot, line))) {
+            at = (at + 1) & (part.length - 1);
+        }
+        int last = (int) part[at] - 1;
+        part[at] = hash << Integer.SIZE | (slot + 1);
+        if (last != LineRules.NONE) {
+            chain(slot, last);
+            if (disordered.get(last) || overrides(last, slot)) {
+                disordered.set(slot);
+            }
+        } else if (++partSizes[which] * 2 > part.length) {
+            parts[which] = SlotTable.doubled(part);
+        }
+    }
+
+    /** Call it after the last {@link #add}. */
+    void putInOrder() {
+        disordered.andNot(overridden);
+        disordered.stream().forEach(last -> {
+            int[] downwards = IntStream.iterate(last, slot -> slot != LineRules.NONE, this::below)
+                    .toArray();
+            IntSort.sort(downwards, 0, downwards.length, this::overrides);
+            for (int i = 0; i < downwards.length; i++) {
+                chain(downwards[i], i + 1 < downwards.length ? downwards[i + 1] : LineRules.NONE);
+            }
+            overridden.clear(downwards[0]);
+        });
+    }
+
+    IntStream overridden() {
+        return overridden.stream();
+    }
+
+    boolean isOverridden(int slot) {
+        return overridden.get(slot);
+    }
+
+    @Override
+    public int below(int slot) {
+        return slot < below.length ? below[slot] - 1 : LineRules.NONE;
+    }
+
+    @Override
+    public long depositCents(int slot) {
+        return register.depositCents(slot);
+    }
+
+    @Override
+    public boolean ranksBefore(int slot, int other) {
+        return register.ranksBefore(slot, other);
+    }
+
+    private void chain(int slot, int next) {
+        if (slot >= below.length) {
+            below = Arrays.copyOf(below, 2 * slot + 1);
+        }
+        below[slot] = next + 1;
+        if (next != LineRules.NONE) {
+            overridden.set(next);
+        }
+    }
+
+    private boolean isOnLine(int slot, int other, Line othersLine) {
+        return register.key(slot) == register.key(other)
+                && register.lot(slot) == register.lot(other)
+                && register.line(slot).equals(othersLine);
+    }
+
+    private boolean overrides(int slot, int other) {
+        return register.precedence(slot).overrides(register.precedence(other));
+    }
+}
