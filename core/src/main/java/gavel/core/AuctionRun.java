@@ -95,7 +95,6 @@ final class AuctionRun {
     }
 
     void advance() {
-        lanes.followLedger();
         auction.cut(self.shard()).ifPresent(cut -> {
             closing.finish(Reason.CLOSED);
             lanes.cut(cut);

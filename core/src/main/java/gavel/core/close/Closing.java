@@ -80,9 +80,7 @@ public final class Closing {
 
     /** Recovery: seals if a peer shows this validator's own report. Its bare word would let a liar end the bidding. */
     public void inheritSeal(Report report) {
-        if (!sealed
-                && (isSignedBy(self.validator(), report, Report.statement(auction, report.claims()))
-                        || isSignedBy(self.validator(), report, Report.statementV1(auction, report.claims())))) {
+        if (!sealed && isSignedBy(self.validator(), report)) {
             seal();
         }
     }
@@ -133,7 +131,7 @@ public final class Closing {
         if (!finished
                 && report.claims().points().size()
                         <= Limits.pointsInAReport(self.cluster().size())
-                && isSignedBy(sender, report, Report.statement(auction, report.claims()))) {
+                && isSignedBy(sender, report)) {
             if (seals.putIfAbsent(sender, report) == null) {
                 SEALS.put(self.store(), report, auction, sender);
             }
@@ -168,10 +166,10 @@ public final class Closing {
         }
     }
 
-    private boolean isSignedBy(int validator, Report report, Digest statement) {
+    private boolean isSignedBy(int validator, Report report) {
         return report.vote().validator() == validator
                 && new Checks(self.cluster())
-                        .vote(self.shard(), statement, report.vote())
+                        .vote(self.shard(), Report.statement(auction, report.claims()), report.vote())
                         .getAsBoolean();
     }
 

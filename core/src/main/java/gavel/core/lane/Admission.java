@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.Mark;
 import gavel.core.Self;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -33,12 +34,14 @@ final class Admission {
     private final Proposer proposer;
     private final Receipts receipts;
     private final Lookups lookups;
+    private final SlotIndex slots;
+    private final Book book;
     private final Allotment allotment;
+    private final Inheritance inheritance;
     private final BooleanSupplier open;
     private final Ticker ticker;
     private final Suspects suspects;
     private final EntryQueue queue;
-    private final RivalChanges rivals;
 
     Admission(
             Self self,
@@ -47,8 +50,10 @@ final class Admission {
             Proposer proposer,
             Receipts receipts,
             Lookups lookups,
+            SlotIndex slots,
+            Book book,
             Allotment allotment,
-            BookBarrier barrier,
+            Inheritance inheritance,
             BooleanSupplier open,
             Ticker ticker) {
         this.self = self;
@@ -57,15 +62,14 @@ final class Admission {
         this.proposer = proposer;
         this.receipts = receipts;
         this.lookups = lookups;
+        this.slots = slots;
+        this.book = book;
         this.allotment = allotment;
+        this.inheritance = inheritance;
         this.open = open;
         this.ticker = ticker;
         this.suspects = new Suspects(self.host());
         this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
-        this.rivals = new RivalChanges(self, barrier, sound -> {
-            queue.putBack(sound);
-            advance();
-        });
     }
 
     EntryQueue queue() {
@@ -75,20 +79,18 @@ final class Admission {
     void submit(Entries entries, Sender sender, Request request) {
         Bidders bidders = auction.get().bidders();
         Optional<Reason> obstacle = obstacle();
-        Optional<Reason> obstacleToBids = obstacle.or(
-                () -> Optional.of(Reason.BUSY).filter(_ -> proposer.roomLeft() <= Proposer.keptForChanges(self)));
         long nowNs = self.host().monotonicNs();
         for (int i = 0; i < entries.count(); i++) {
-            int account = bidders.number(entries.key(i));
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
-            Suspects.Source source = new Suspects.Source(
-                    sender.connection(), account, entry.replaces(0).isPresent());
+            Digest slot = entry.slot(replica.auction(), self.shard(), 0);
+            boolean changes = book.effect(slot, entry, 0).kind() == Book.Kind.CHANGE;
+            Suspects.Source source = new Suspects.Source(sender.connection(), bidders.number(entry.key(0)), changes);
             EntryQueue.Arrival arrival =
-                    new EntryQueue.Arrival(entry, entry.leaf(0), source, request.seat(i), nowNs, false);
+                    new EntryQueue.Arrival(entry, entry.leaf(0), slot, source, request.seat(i), nowNs, false);
             if (!awaitElsewhere(arrival)) {
-                objection(bidders, account, entry.lot(0))
+                objection(arrival)
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
-                        .or(() -> source.changes() ? obstacle : obstacleToBids)
+                        .or(() -> obstacle)
                         .ifPresentOrElse(reason -> turnAway(arrival, reason), () -> queue.add(arrival));
             }
         }
@@ -113,59 +115,82 @@ final class Admission {
 
     /** Makes this tick's batch, if there is anything to put in one. */
     Optional<Batch> propose(long wallNs) {
-        List<EntryQueue.Sound> members = new ArrayList<>();
+        List<EntryQueue.Arrival> members = new ArrayList<>();
         Map<Digest, Integer> places = new HashMap<>();
-        List<EntryQueue.Sound> waiting = new ArrayList<>();
+        List<EntryQueue.Arrival> waiting = new ArrayList<>();
         int capacity = proposer.capacity();
         int free = proposer.roomLeft();
         while (members.size() < capacity) {
-            Optional<EntryQueue.Sound> next = queue.poll();
+            Optional<EntryQueue.Arrival> next = queue.poll();
             if (next.isEmpty()) {
                 break;
             }
-            EntryQueue.Arrival arrival = next.get().arrival();
+            EntryQueue.Arrival arrival = next.get();
             if (places.containsKey(arrival.leaf())) {
-                waiting.add(next.get());
-            } else if (!awaitElsewhere(arrival)
-                    && !rivals.setAside(
-                            next.get(), wallNs, auction.get().listing().closeNs())
-                    && admit(next.get(), members.size(), free)) {
+                waiting.add(arrival);
+            } else if (!awaitElsewhere(arrival) && admit(arrival, members.size(), free)) {
+
                 places.put(arrival.leaf(), members.size());
-                members.add(next.get());
-                waiting.add(next.get());
+                members.add(arrival);
+                waiting.add(arrival);
             }
         }
         if (!members.isEmpty() && members.size() == capacity) {
             self.host().mark(Mark.FILLED_A_BATCH);
         }
-        Entries entries = Entries.concat(
-                members.stream().map(member -> member.arrival().entry()).toList());
+        Entries entries =
+                Entries.concat(members.stream().map(EntryQueue.Arrival::entry).toList());
         Optional<Proposer.Proposal> proposal = proposer.next(entries, wallNs);
         proposal.filter(_ -> !members.isEmpty()).ifPresent(it -> {
-            receipts.expect(it.held(), it.tree(), () -> allotment.acknowledged(members, it.held()));
-            for (EntryQueue.Sound one : waiting) {
-                int index = Objects.requireNonNull(places.get(one.arrival().leaf()));
-                await(new LeafIndex.Location(it.held(), index, self.host().monotonicNs()), one.arrival());
+            receipts.expect(it.held(), it.tree(), () -> acknowledged(members, it.held()));
+            for (EntryQueue.Arrival one : waiting) {
+                int index = Objects.requireNonNull(places.get(one.leaf()));
+                await(new LeafIndex.Location(it.held(), index, self.host().monotonicNs()), one);
             }
         });
         return proposal.map(Proposer.Proposal::batch);
     }
 
+    /** Empty if the auction takes entries under this key. */
+    static Optional<Reason> objectionToKey(Bidders bidders, VerifyingKey key) {
+        return switch (bidders.status(key)) {
+            case ADMITTED -> Optional.empty();
+            case UNKNOWN -> Optional.of(Reason.UNKNOWN_ACCOUNT);
+            case REVOKED -> Optional.of(Reason.KEY_REVOKED);
+            case SUSPENDED -> Optional.of(Reason.ACCOUNT_SUSPENDED);
+        };
+    }
+
     /** What can be held against an entry before any arithmetic is spent on it. */
-    private Optional<Reason> objection(Bidders bidders, int account, int lot) {
-        if (lot >= auction.get().listing().lots().size()) {
+    private Optional<Reason> objection(EntryQueue.Arrival arrival) {
+        Entries entry = arrival.entry();
+        if (entry.lot(0) >= auction.get().listing().lots().size()) {
             return Optional.of(Reason.UNKNOWN_LOT);
         }
-        if (account < 0) {
-            return Optional.of(Reason.UNKNOWN_ACCOUNT);
+        if (auction.get().hasLines() && entry.isRetired(0)) {
+            return Optional.of(Reason.OUTDATED_ENTRY);
         }
-        return bidders.shard(account) == self.shard() ? Optional.empty() : Optional.of(Reason.WRONG_SHARD);
+        Bidders bidders = auction.get().bidders();
+        return objectionToKey(bidders, entry.key(0))
+                .or(() -> Optional.of(Reason.WRONG_SHARD)
+                        .filter(_ -> bidders.shard(bidders.number(entry.key(0))) != self.shard()));
+    }
+
+    /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
+    private void acknowledged(List<EntryQueue.Arrival> members, Held batch) {
+        for (int i = 0; i < members.size(); i++) {
+            slots.place(members.get(i).slot(), batch.header(), i);
+        }
     }
 
     /** Why this process's lane takes nothing for now. */
     private Optional<Reason> obstacle() {
         if (!open.getAsBoolean()) {
             return Optional.of(whyOver());
+        }
+        if (!auction.get().hasLines()) {
+            // Nobody votes there, so what this process has inherited is all that can ever count.
+            return Optional.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
         }
         if (receipts.isCutOff()) {
             return Optional.of(Reason.NO_QUORUM);
@@ -187,15 +212,15 @@ final class Admission {
     /** Only the cut can say that an entry is too late, since another lane may have a copy. */
     private void turnAway(EntryQueue.Arrival arrival, Reason reason) {
         if (reason == Reason.CLOSED) {
-            lookups.askOfTheCut(arrival.entry().slot(replica.auction(), self.shard(), 0), arrival.seat());
+            lookups.askOfTheCut(arrival.slot(), arrival.seat());
         } else {
             arrival.seat().refuse(reason);
         }
     }
 
-    private boolean admit(EntryQueue.Sound sound, int index, int free) {
-        EntryQueue.Arrival arrival = sound.arrival();
-        Optional<Reason> refusal = allotment.admit(sound, index, free - index);
+    private boolean admit(EntryQueue.Arrival arrival, int index, int free) {
+        Optional<Reason> refusal =
+                allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index, free - index);
         if (refusal.isEmpty()) {
             suspects.useful(arrival.source());
         } else if (refusal.get() != Reason.INSUFFICIENT_FUNDS) {
@@ -225,9 +250,7 @@ final class Admission {
     }
 
     private void proposeCopy(EntryQueue.Arrival first) {
-        Optional<Reason> objection = objection(
-                auction.get().bidders(), first.source().account(), first.entry().lot(0));
-        if (first.hasWaited() || objection.isPresent() || obstacle().isPresent()) {
+        if (first.hasWaited() || objection(first).isPresent() || obstacle().isPresent()) {
             first.seat().pending();
             return;
         }
@@ -235,6 +258,7 @@ final class Admission {
         queue.add(new EntryQueue.Arrival(
                 first.entry(),
                 first.leaf(),
+                first.slot(),
                 first.source(),
                 first.seat(),
                 self.host().monotonicNs(),

@@ -1,16 +1,15 @@
 package gavel.core.lane;
 
 import gavel.core.Self;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Bidders;
 import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Judges whether an account may add a sound entry to this validator's lane: by its limit, its funds and the room. */
@@ -25,10 +24,13 @@ final class Allotment {
     /** A batch takes room itself, and so does the one that records it. Its first entry pays for both. */
     static final int FIRST_ENTRYS_WEIGHT = 3;
 
+    /** The funds are the account's. What it has used goes by its key, which is {@code tenant} in the {@link Rooms}. */
+    private record Bidder(int account, VerifyingKey key, int tenant) {}
+
     private final Self self;
     private final Supplier<Bidders> bidders;
     private final Book book;
-    private final ToLongFunction<Book.Location> stampNs;
+    private final Rooms rooms;
     private final Room room;
     private final ChangeRoom changeRoom;
     private final IntToLongFunction committedCents;
@@ -43,14 +45,13 @@ final class Allotment {
             Self self,
             Supplier<Bidders> bidders,
             Book book,
-            ToLongFunction<Book.Location> stampNs,
             IntToLongFunction committedCents,
             Rooms rooms,
             long closeNs) {
         this.self = self;
         this.bidders = bidders;
         this.book = book;
-        this.stampNs = stampNs;
+        this.rooms = rooms;
         this.room = new Room(Limits.entriesPerOwner(self), rooms);
         this.changeRoom = new ChangeRoom(
                 Limits.entriesPerOwner(self),
@@ -88,78 +89,105 @@ final class Allotment {
      * @param index its place in its batch
      * @param free the room left in this validator's lanes
      */
-    Optional<Reason> admit(EntryQueue.Sound sound, int index, int free) {
-        int account = sound.arrival().source().account();
-        Entries entry = sound.arrival().entry();
-        Optional<Reason> refusal = overreach(account, entry, sound.slot());
-        if (refusal.isEmpty() && !findRoom(sound, freedCents(account, entry), weight(index), free)) {
+    Optional<Reason> admit(int account, Entries entry, Digest slot, int index, int free) {
+        Bidder bidder = bidder(account, entry.key(0));
+        Book.Effect effect = book.effect(slot, entry, 0);
+        Optional<Reason> refusal = overreach(bidder, effect, entry.isWithdrawal(0));
+        if (refusal.isEmpty() && !findRoom(bidder, effect, entry.isWithdrawal(0), weight(index), free)) {
             return Optional.of(Reason.BUSY);
         }
         if (refusal.isEmpty()) {
-            book.count(sound.slot(), account, entry, 0);
-            uncounted.add(account);
+            book.count(slot, entry, 0);
+            uncounted.add(bidder.tenant());
         }
         return refusal;
     }
 
-    /** Charges an account for an entry of this validator's lane in an earlier boot, which the book has counted. */
-    void chargeAgain(int account, Entries batch, int index) {
-        double stake = stake(account, 0, 0);
-        boolean isBid = batch.change(index).isEmpty() && batch.depositCents(index) > 0;
-        int price =
-                isBid ? changeRoom.price(account, weight(index), stake, Limits.entriesPerOwner(self)) : weight(index);
-        var _ = takeRoom(account, stake, price, Limits.entriesPerOwner(self));
-        if (isBid) {
-            changeRoom.add(account, weight(index), stake);
+    /** What the account's limit and funds have against the entry, by the book. It counts nothing. */
+    Optional<Reason> overreach(int account, Entries entry, Digest slot) {
+        return overreach(bidder(account, entry.key(0)), book.effect(slot, entry, 0), entry.isWithdrawal(0));
+    }
+
+    /** Charges for an entry of this validator's lane in an earlier boot, which the book has counted. */
+    void chargeAgain(Digest slot, Entries batch, int index) {
+        int account = bidders.get().number(batch.key(index));
+        if (account < 0) {
+            return;
+        }
+        Bidder bidder = bidder(account, batch.key(index));
+        double stake = stake(bidder, 0, 0);
+        int free = Limits.entriesPerOwner(self);
+        if (book.effect(slot, batch, index).kind() == Book.Kind.BID && batch.depositCents(index) > 0) {
+            var _ = takeRoom(bidder, stake, changeRoom.price(bidder.tenant(), weight(index), stake, free), free);
+            changeRoom.add(bidder.tenant(), weight(index), stake);
+        } else {
+            var _ = takeRoom(bidder, stake, weight(index), free);
         }
     }
 
-    /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
-    void acknowledged(List<EntryQueue.Sound> members, Held batch) {
-        for (int i = 0; i < members.size(); i++) {
-            book.place(members.get(i).slot(), batch.header(), i);
-        }
+    private Bidder bidder(int account, VerifyingKey key) {
+        return new Bidder(account, key, rooms.tenant(key));
     }
 
     private static int weight(int index) {
         return index == 0 ? FIRST_ENTRYS_WEIGHT : 1;
     }
 
-    private boolean findRoom(EntryQueue.Sound sound, long freedCents, int weight, int free) {
-        int account = sound.arrival().source().account();
-        Entries entry = sound.arrival().entry();
-        boolean isWithdrawal = entry.isWithdrawal(0);
-        // A change that is already overridden holds nothing, whatever deposit it names.
-        long depositCents = Math.min(entry.depositCents(0), freedCents + book.addedCents(account, entry, 0));
-        double stake = stake(account, depositCents, isWithdrawal ? freedCents : 0);
-        if (entry.change(0).isPresent()) {
-            // A copy frees nothing, since the book has already counted it, but the first may be in a dead lane.
-            boolean mayMatter = freedCents > 0 || book.counts(sound.slot());
-            Book.Funded funded = book.funded(account);
-            return takeRoom(account, stake, weight, free)
-                    || (mayMatter
-                            && changeRoom.take(
-                                    account, funded.bids(), census().stake(funded), isWithdrawal, weight, free));
+    private Optional<Reason> overreach(Bidder bidder, Book.Effect effect, boolean isWithdrawal) {
+        if (effect.isCopy()) {
+            return Optional.empty();
         }
-        if (entry.depositCents(0) == 0) {
-            // It can win nothing that costs money.
-            return takeRoom(account, stake, weight, free);
+        int left = Limits.ENTRIES_PER_ACCOUNT - book.entryCount(bidder.key());
+        // At its limit an account can still take back each bid that holds money, and send as many again that are no new
+        // bids.
+        boolean isSpared = (effect.kind() == Book.Kind.CHANGE && isWithdrawal)
+                || (effect.kind() != Book.Kind.BID && left > -Limits.ENTRIES_PER_ACCOUNT);
+        if (left <= 0 && !isSpared) {
+            return Optional.of(Reason.TOO_MANY_BIDS);
         }
-        if (!takeRoom(account, stake, changeRoom.price(account, weight, stake, free), free)) {
+        long freeCents = bidders.get().fundsCents(bidder.account()) - committedCents.applyAsLong(bidder.account());
+        if (effect.addedCents() > Math.max(freeCents, 0)) {
+            return Optional.of(Reason.INSUFFICIENT_FUNDS);
+        }
+        return isSpared || uncounted.allowsMore(bidder.tenant(), left) ? Optional.empty() : Optional.of(Reason.BUSY);
+    }
+
+    private boolean findRoom(Bidder bidder, Book.Effect effect, boolean isWithdrawal, int weight, int free) {
+        double stake = stake(bidder, effect.depositCents(), isWithdrawal ? effect.freedCents() : 0);
+        return switch (effect.kind()) {
+            case BID ->
+                // One with no deposit can win nothing that costs money, so it needs no room for its withdrawal.
+                effect.depositCents() == 0
+                        ? takeRoom(bidder, stake, weight, free)
+                        : takeRoomForBid(bidder, stake, weight, free);
+            case CHANGE -> {
+                Book.Funded funded = book.funded(bidder.key());
+                yield takeRoom(bidder, stake, weight, free)
+                        || changeRoom.take(
+                                bidder.tenant(), funded.bids(), census().stake(funded), isWithdrawal, weight, free);
+            }
+            case GUARD ->
+                takeRoom(bidder, stake, weight, free) || changeRoom.takeForGuard(bidder.tenant(), weight, free);
+        };
+    }
+
+    private boolean takeRoomForBid(Bidder bidder, double stake, int weight, int free) {
+        if (!takeRoom(bidder, stake, changeRoom.price(bidder.tenant(), weight, stake, free), free)) {
             return false;
         }
-        changeRoom.add(account, weight, stake);
+        changeRoom.add(bidder.tenant(), weight, stake);
         return true;
     }
 
-    private boolean takeRoom(int account, double stake, int weight, int free) {
-        boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(account) > 0;
+    private boolean takeRoom(Bidder bidder, double stake, int weight, int free) {
+        boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(bidder.account()) > 0;
         int forBids = free - Proposer.keptForChanges(self);
-        return room.take(account, funded, stake, weight, forBids, census().accounts());
+        return room.take(bidder.tenant(), funded, stake, weight, forBids, census().accounts());
     }
 
-    private double stake(int account, long depositCents, long withdrawnCents) {
-        return census().stake(book.heldCents(account) + depositCents, book.entryCount(account) + 1, withdrawnCents);
+    private double stake(Bidder bidder, long depositCents, long withdrawnCents) {
+        return census().stake(
+                        book.heldCents(bidder.key()) + depositCents, book.entryCount(bidder.key()) + 1, withdrawnCents);
     }
 
     private Census census() {
@@ -172,33 +200,5 @@ final class Allotment {
                     Limits.entriesIn(self.host().heapBytes()));
         }
         return census;
-    }
-
-    private long freedCents(int account, Entries entry) {
-        return entry.change(0).map(change -> book.freedCents(account, change)).orElse(0L);
-    }
-
-    /** What the account's limits and funds have against the entry, by the book. It changes nothing. */
-    Optional<Reason> overreach(int account, Entries entry, Digest slot) {
-        if (book.counts(slot)) {
-            return Optional.empty();
-        }
-        Optional<Reason> rival = entry.change(0)
-                .flatMap(change -> RivalChanges.objection(book, stampNs, account, change, entry.isWithdrawal(0)));
-        if (rival.isPresent()) {
-            return rival;
-        }
-        long freed = freedCents(account, entry);
-        long free = bidders.get().fundsCents(account) - committedCents.applyAsLong(account);
-        int left = Limits.ENTRIES_PER_ACCOUNT - book.entryCount(account);
-        // At its limit an account can still take back a bid that holds money, and replace as many as it may have.
-        boolean frees = freed > 0 && (entry.isWithdrawal(0) || left > -Limits.ENTRIES_PER_ACCOUNT);
-        if (left <= 0 && !frees) {
-            return Optional.of(Reason.TOO_MANY_BIDS);
-        }
-        if (book.addedCents(account, entry, 0) > Math.max(free, 0)) {
-            return Optional.of(Reason.INSUFFICIENT_FUNDS);
-        }
-        return frees || uncounted.allowsMore(account, left) ? Optional.empty() : Optional.of(Reason.BUSY);
     }
 }

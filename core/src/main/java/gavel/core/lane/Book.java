@@ -1,298 +1,195 @@
 package gavel.core.lane;
 
-import gavel.protocol.bid.Change;
+import gavel.core.lane.KeyTotals.Sum;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
-import gavel.protocol.lane.BatchHeader;
-import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.NavigableSet;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * One process's running view of an auction: where each well-signed slot is, and what each account has put down. It
- * counts a slot once. It only advises an entry validator; the close entry is judged from the cut alone.
+ * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
+ * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
  *
- * <p>Of a bid and its changes only one can stand, so together they hold the largest deposit of those that may.
+ * <p>It goes by keys and knows nothing of accounts. An account has one key that counts in an auction, so a revocation only
+ * changes which key is asked about, and it does not matter whether an entry or the order arrives here first.
  */
-final class Book {
-    record Location(LaneId lane, int batch, int index) {}
+final class Book implements DepositCounter {
+    enum Kind {
+        /** An amount on a line that holds nothing, or one that is already overridden. */
+        BID,
 
-    /** An account's bids that came with a deposit, and those deposits, whatever has become of them since. */
-    record Funded(int bids, double cents) {}
+        /** It takes the place of a bid that holds a deposit. */
+        CHANGE,
 
-    /** A change that the cut may leave out. It frees nothing, and holds what it would add. */
-    private record Doubt(int account, Digest original, long revision, int slot) implements Comparable<Doubt> {
-        private static final Comparator<Doubt> ORDER = Comparator.comparingInt(Doubt::account)
-                .thenComparing(Doubt::original)
-                .thenComparingLong(Doubt::revision)
-                .thenComparingInt(Doubt::slot);
+        /** A withdrawal that frees nothing here. It still stops a bid that is on its way. */
+        GUARD
+    }
 
-        @Override
-        public int compareTo(Doubt other) {
-            return ORDER.compare(this, other);
+    /**
+     * What an entry would do to its line.
+     *
+     * @param isCopy whether its slot is in the book already. Its kind is then the one that it had when it came
+     * @param depositCents its deposit, or 0 if it is overridden
+     * @param freedCents the deposit that it takes the place of
+     * @param addedCents how much more its key would hold
+     */
+    record Effect(Kind kind, boolean isCopy, long depositCents, long freedCents, long addedCents) {}
+
+    /** A key's bids that came with a deposit, and those deposits, whatever has become of them since. */
+    record Funded(int bids, long cents) {}
+
+    /** A line's doubts that override its top: the greatest of them, and their largest deposit. */
+    private record Doubt(Precedence greatest, long cents) {
+        Doubt and(Doubt other) {
+            return new Doubt(
+                    greatest.overrides(other.greatest) ? greatest : other.greatest, Math.max(cents, other.cents));
         }
     }
 
-    /** A position in {@link #batches}, plus one, over the entry's index; negated while that batch is not firm, or else 0. */
-    private static final int LOCATION = 0;
+    /** The top's revision, over its slot's number plus one. It is 0 while the line has only doubts. */
+    private static final int TOP = 0;
 
-    private static final int ACCOUNT = 1;
+    /** The top's deposit, or {@link #WITHDRAWN}. */
+    private static final int DEPOSIT = 1;
 
-    /** What the slot holds now. */
-    private static final int DEPOSIT = 2;
+    private static final long WITHDRAWN = -1;
 
-    /** The one column of {@link #changed}: the highest revision, over its slot with the largest deposit. */
-    private static final int LATEST = 0;
-
-    /** What a revision leaves of that column. It numbers over four times {@link Limits#ENTRIES_PER_SHARD}. */
-    private static final int NUMBER_BITS = Long.numberOfLeadingZeros(Change.MAX_REVISION);
+    /** What a revision leaves of its column. It numbers over four times {@link Limits#ENTRIES_PER_SHARD}. */
+    private static final int NUMBER_BITS = Long.numberOfLeadingZeros(Revision.MOST);
 
     private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
 
-    /** Above any balance, and far enough below overflow that views can be added up. */
-    private static final long MAX_HELD_CENTS = 1L << 55;
+    private final SlotIndex slots;
+    private final KeyTotals keys;
+    private final SlotTable lines;
+    private final Map<Integer, Doubt> doubts = new HashMap<>();
 
-    private final long salt;
-    private final SlotTable slots;
+    /** By slot number, as is the next. */
+    private final BitSet seen = new BitSet();
 
-    /** By {@link #claim}. The bid itself may come later, or never. */
-    private final SlotTable changed;
-
-    private final NavigableSet<Doubt> doubts = new TreeSet<>();
-    private final List<BatchHeader> batches = new ArrayList<>();
-    private long[] heldCents = new long[0];
-    private int[] entryCounts = new int[0];
-    private int[] changeCounts = new int[0];
-    private int[] fundedBids = new int[0];
-    private double[] fundedCents = new double[0];
+    private final BitSet cameAsChange = new BitSet();
 
     /** @param salt secret from bidders */
-    Book(long salt) {
-        this.salt = salt;
-        this.slots = new SlotTable(DEPOSIT + 1, salt);
-        this.changed = new SlotTable(LATEST + 1, salt);
+    Book(SlotIndex slots, long salt) {
+        this.slots = slots;
+        this.keys = new KeyTotals(salt);
+        this.lines = new SlotTable(DEPOSIT + 1, salt);
     }
 
-    long heldCents(int account) {
-        return account < heldCents.length ? heldCents[account] : 0;
+    @Override
+    public long heldCents(VerifyingKey key) {
+        return keys.get(keys.find(key), Sum.HELD_CENTS);
     }
 
-    int entryCount(int account) {
-        return account < entryCounts.length ? entryCounts[account] : 0;
+    @Override
+    public OptionalInt changeCount(VerifyingKey key) {
+        int number = keys.find(key);
+        return keys.get(number, Sum.DOUBTS) > 0
+                ? OptionalInt.empty()
+                : OptionalInt.of((int) keys.get(number, Sum.CHANGES));
     }
 
-    Funded funded(int account) {
-        return account < fundedBids.length ? new Funded(fundedBids[account], fundedCents[account]) : new Funded(0, 0);
+    int entryCount(VerifyingKey key) {
+        return (int) keys.get(keys.find(key), Sum.ENTRIES);
     }
 
-    /** How many of the account's changes have been counted. It is empty while one is only held. */
-    OptionalInt changeCount(int account) {
-        return doubts.subSet(firstDoubt(account), firstDoubt(account + 1)).isEmpty()
-                ? OptionalInt.of(account < changeCounts.length ? changeCounts[account] : 0)
-                : OptionalInt.empty();
+    Funded funded(VerifyingKey key) {
+        int number = keys.find(key);
+        return new Funded((int) keys.get(number, Sum.FUNDED_BIDS), keys.get(number, Sum.FUNDED_CENTS));
     }
 
-    boolean counts(Digest slot) {
-        return slots.find(slot) != SlotTable.ABSENT;
-    }
-
-    /** Whether some change to this bid has been counted or is held, with at least this revision. */
-    boolean isChanged(int account, Digest original, long least) {
-        return highestRevision(account, original) >= least
-                || !doubts(account, original, least, Long.MAX_VALUE).isEmpty();
-    }
-
-    /** Where the changes are that may stand for this bid, if none has a date. It leaves out those with no certificate. */
-    Stream<Location> undatedLastChanges(int account, Digest original) {
-        if (!isChanged(account, original, 0) || isChanged(account, original, Change.MAX_COUNTED + 1)) {
-            return Stream.empty();
+    /** It changes nothing, so the entry need not have been checked. */
+    Effect effect(Digest slot, Entries entries, int index) {
+        int line = lines.find(name(keys.find(entries.key(index)), slot, entries, index));
+        Precedence precedence = entries.precedence(index, slot);
+        boolean overridden = top(line).filter(top -> top.overrides(precedence)).isPresent();
+        long depositCents = overridden ? 0 : entries.depositCents(index);
+        Kind otherwise = precedence.withdrawal() ? Kind.GUARD : Kind.BID;
+        int number = slots.find(slot);
+        if (number != SlotTable.ABSENT && seen.get(number)) {
+            return new Effect(cameAsChange.get(number) ? Kind.CHANGE : otherwise, true, depositCents, 0, 0);
         }
-        IntStream counted =
-                highestRevision(account, original) < 0 ? IntStream.empty() : holder(account, original).stream();
-        return IntStream.concat(
-                        counted,
-                        doubts(account, original, 0, Long.MAX_VALUE).stream().mapToInt(Doubt::slot))
-                .boxed()
-                .flatMap(number -> locate(number, 1).or(() -> locate(number, -1)).stream());
+        long freedCents = overridden ? 0 : heldCents(line);
+        return new Effect(
+                freedCents > 0 ? Kind.CHANGE : otherwise,
+                false,
+                depositCents,
+                freedCents,
+                Math.max(0, depositCents - freedCents));
     }
 
-    /** The deposit that this change would take the place of. */
-    long freedCents(int account, Change change) {
-        return change.revision() > highestRevision(account, change.original())
-                ? heldCents(account, change.original())
-                : 0;
+    @Override
+    public void count(Digest slot, Entries entries, int index) {
+        enter(slot, entries, index, true);
     }
 
-    /** How much more the account would hold with this new entry. */
-    long addedCents(int account, Entries entries, int index) {
-        long depositCents = entries.depositCents(index);
-        Change change = entries.change(index).orElse(null);
-        if (change == null) {
-            return depositCents;
+    @Override
+    public void hold(Digest slot, Entries entries, int index) {
+        enter(slot, entries, index, false);
+    }
+
+    private void enter(Digest slot, Entries entries, int index, boolean isCertain) {
+        int number = slots.add(slot);
+        int key = keys.add(entries.key(index));
+        int knownLines = lines.size();
+        int line = lines.add(name(key, slot, entries, index));
+        Precedence precedence = entries.precedence(index, slot);
+        boolean rises = top(line).map(precedence::overrides).orElse(true);
+        long beforeCents = heldCents(line);
+        long cents =
+                Math.min(entries.depositCents(index), MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + beforeCents);
+        if (!seen.get(number)) {
+            seen.set(number);
+            keys.add(key, Sum.ENTRIES, 1);
+            keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
+            if (rises && beforeCents > 0) {
+                cameAsChange.set(number);
+            } else if (rises && cents > 0) {
+                keys.add(key, Sum.FUNDED_BIDS, 1);
+                keys.add(key, Sum.FUNDED_CENTS, Math.min(cents, Long.MAX_VALUE - keys.get(key, Sum.FUNDED_CENTS)));
+            }
         }
-        return change.revision() < highestRevision(account, change.original())
-                ? 0
-                : Math.max(0, depositCents - heldCents(account, change.original()));
+        if (rises) {
+            int doubtedLines = doubts.size();
+            if (isCertain) {
+                lines.set(line, TOP, precedence.revision() << NUMBER_BITS | (number + 1));
+                lines.set(line, DEPOSIT, precedence.withdrawal() ? WITHDRAWN : cents);
+                doubts.computeIfPresent(line, (_, doubt) -> doubt.greatest().overrides(precedence) ? doubt : null);
+            } else {
+                doubts.merge(line, new Doubt(precedence, cents), Doubt::and);
+            }
+            keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
+            keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
+        }
     }
 
-    /** In a firm batch. */
-    Optional<Location> locate(Digest slot) {
-        return locate(slots.find(slot), 1);
-    }
-
-    /** In a certified batch that is not firm. */
-    Optional<Location> locateAhead(Digest slot) {
-        return locate(slots.find(slot), -1);
-    }
-
-    private Optional<Location> locate(int number, int sign) {
-        long location = number == SlotTable.ABSENT ? 0 : sign * slots.get(number, LOCATION);
-        if (location <= 0) {
+    private Optional<Precedence> top(int line) {
+        long top = line == SlotTable.ABSENT ? 0 : lines.get(line, TOP);
+        if (top == 0) {
             return Optional.empty();
         }
-        BatchHeader header = batches.get((int) (location >>> Integer.SIZE) - 1);
-        return Optional.of(new Location(header.lane(), header.number(), (int) location));
+        Digest slot = slots.slot(((int) top & NUMBER_MASK) - 1);
+        return Optional.of(new Precedence(top >>> NUMBER_BITS, lines.get(line, DEPOSIT) == WITHDRAWN, slot));
     }
 
-    /** Counts a well-signed entry that is in a firm batch. */
-    void file(Digest slot, int account, BatchHeader header, Entries entries, int index) {
-        place(count(slot, account, entries, index), header, index, 1);
-    }
-
-    /** Notes that a slot which has been counted is in a firm batch. */
-    void place(Digest slot, BatchHeader header, int index) {
-        place(slots.find(slot), header, index, 1);
-    }
-
-    /** The same for a certified batch that is not firm. */
-    void placeAhead(Digest slot, BatchHeader header, int index) {
-        place(slots.find(slot), header, index, -1);
-    }
-
-    /** Counts a well-signed entry unless its slot has been, and returns the slot's number. */
-    int count(Digest slot, int account, Entries entries, int index) {
-        int known = slots.size();
-        int number = slots.add(slot);
-        Change change = entries.change(index).orElse(null);
-        if (number >= known) {
-            open(number, account);
-        } else if (change == null || !doubts.remove(new Doubt(account, change.original(), change.revision(), number))) {
-            return number;
+    private long heldCents(int line) {
+        if (line == SlotTable.ABSENT) {
+            return 0;
         }
-        long depositCents = highestRevision(account, slot) < 0 ? entries.depositCents(index) : 0;
-        if (change == null) {
-            fundedBids[account] += entries.depositCents(index) > 0 ? 1 : 0;
-            fundedCents[account] += (double) entries.depositCents(index);
-            setDeposit(number, depositCents);
-        } else {
-            apply(account, change, number, depositCents);
-        }
-        return number;
+        Doubt doubt = doubts.get(line);
+        return Math.max(lines.get(line, DEPOSIT), doubt == null ? 0 : doubt.cents());
     }
 
-    /** The same for an entry that the cut may leave out, so the deposit that it withdraws or replaces stays held. */
-    void hold(Digest slot, int account, Entries entries, int index) {
-        Change change = entries.change(index).orElse(null);
-        if (change == null) {
-            count(slot, account, entries, index);
-        } else if (!counts(slot)) {
-            int number = slots.add(slot);
-            open(number, account);
-            if (change.revision() >= highestRevision(account, change.original())) {
-                setDeposit(number, addedCents(account, entries, index));
-                doubts.add(new Doubt(account, change.original(), change.revision(), number));
-            }
-        }
-    }
-
-    private void open(int number, int account) {
-        if (account >= heldCents.length) {
-            heldCents = Arrays.copyOf(heldCents, 2 * account + 1);
-            entryCounts = Arrays.copyOf(entryCounts, heldCents.length);
-            changeCounts = Arrays.copyOf(changeCounts, heldCents.length);
-            fundedBids = Arrays.copyOf(fundedBids, heldCents.length);
-            fundedCents = Arrays.copyOf(fundedCents, heldCents.length);
-        }
-        entryCounts[account]++;
-        slots.set(number, ACCOUNT, account);
-    }
-
-    private void apply(int account, Change change, int number, long depositCents) {
-        Digest original = change.original();
-        long highest = highestRevision(account, original);
-        changeCounts[account]++;
-        setDeposit(number, 0);
-        if (change.revision() > highest
-                || (change.revision() == highest && depositCents > heldCents(account, original))) {
-            holder(account, original).ifPresent(old -> setDeposit(old, 0));
-            Set<Doubt> overridden = doubts(account, original, 0, change.revision());
-            overridden.forEach(doubt -> setDeposit(doubt.slot(), 0));
-            overridden.clear();
-            changed.set(changed.add(claim(account, original)), LATEST, change.revision() << NUMBER_BITS | number);
-            setDeposit(number, depositCents);
-        }
-    }
-
-    /** What the bid holds, by itself or by a change that has been counted. */
-    private long heldCents(int account, Digest original) {
-        OptionalInt holder = holder(account, original);
-        return holder.isPresent() ? slots.get(holder.getAsInt(), DEPOSIT) : 0;
-    }
-
-    private OptionalInt holder(int account, Digest original) {
-        int claim = changed.find(claim(account, original));
-        int number = claim == SlotTable.ABSENT ? slots.find(original) : (int) changed.get(claim, LATEST) & NUMBER_MASK;
-        return number != SlotTable.ABSENT && slots.get(number, ACCOUNT) == account
-                ? OptionalInt.of(number)
-                : OptionalInt.empty();
-    }
-
-    /** Of the changes that have been counted, or -1. */
-    private long highestRevision(int account, Digest original) {
-        int claim = changed.size() == 0 ? SlotTable.ABSENT : changed.find(claim(account, original));
-        return claim == SlotTable.ABSENT ? -1 : changed.get(claim, LATEST) >>> NUMBER_BITS;
-    }
-
-    /** A change acts only on its own account's bid. Without the salt, nobody can name a slot to pass for another account. */
-    private Digest claim(int account, Digest original) {
-        return new Digest(original.w0(), original.w1(), original.w2(), original.w3() + account * (salt | 1));
-    }
-
-    private Set<Doubt> doubts(int account, Digest original, long from, long below) {
-        return doubts.subSet(new Doubt(account, original, from, 0), new Doubt(account, original, below, 0));
-    }
-
-    private static Doubt firstDoubt(int account) {
-        return new Doubt(account, Digest.ZERO, 0, 0);
-    }
-
-    private void setDeposit(int number, long cents) {
-        int account = (int) slots.get(number, ACCOUNT);
-        heldCents[account] -= slots.get(number, DEPOSIT);
-        slots.set(number, DEPOSIT, Math.min(cents, MAX_HELD_CENTS - heldCents[account]));
-        heldCents[account] += slots.get(number, DEPOSIT);
-    }
-
-    private void place(int number, BatchHeader header, int index, int sign) {
-        if (slots.get(number, LOCATION) <= 0) {
-            if (batches.isEmpty() || !isSameBatch(batches.getLast(), header)) {
-                batches.add(header);
-            }
-            slots.set(number, LOCATION, sign * ((long) batches.size() << Integer.SIZE | index));
-        }
-    }
-
-    private static boolean isSameBatch(BatchHeader one, BatchHeader other) {
-        return one.number() == other.number() && one.lane().equals(other.lane());
+    private static Digest name(int key, Digest slot, Entries entries, int index) {
+        Line line = entries.line(index, slot);
+        return new Digest(line.high(), line.low(), key, entries.lot(index));
     }
 }

@@ -40,7 +40,7 @@ record Census(int accounts, long realDepositCents) {
     }
 
     double stake(Book.Funded funded) {
-        return funded.cents() / Math.max(1, funded.bids()) / realDepositCents;
+        return (double) funded.cents() / Math.max(1, funded.bids()) / realDepositCents;
     }
 
     /**

@@ -39,12 +39,13 @@ final class ChangeRoom {
     /** Those of all auctions, this one included. */
     private final List<ChangeRoom> all;
 
-    /** By account, as are the next five. */
+    /** By the account's number in {@link Rooms}, as are the next six. */
     private int[] paidFor = new int[0];
 
     private int[] promised = new int[0];
     private int[] ownReplacements = new int[0];
     private int[] ownWithdrawals = new int[0];
+    private int[] ownGuards = new int[0];
     private int[] sharedReplacements = new int[0];
     private int[] sharedWithdrawals = new int[0];
     private int sharedUsed;
@@ -65,23 +66,23 @@ final class ChangeRoom {
     }
 
     /** What a bid of this weight takes of its account's {@link Room}. The first few of each account pay nothing ahead. */
-    int price(int account, int weight, double stake, int free) {
+    int price(int tenant, int weight, double stake, int free) {
         if (!paysAhead(stake)) {
             return weight;
         }
         int earlier = all.stream()
-                .mapToInt(room -> account < room.paidFor.length ? room.paidFor[account] : 0)
+                .mapToInt(room -> tenant < room.paidFor.length ? room.paidFor[tenant] : 0)
                 .sum();
         return earlier < free / PARTS_UNPAID ? weight : 2 * weight;
     }
 
     /** Notes a bid that has been taken at its {@link #price}. */
-    void add(int account, int weight, double stake) {
-        fit(account);
+    void add(int tenant, int weight, double stake) {
+        fit(tenant);
         if (paysAhead(stake)) {
-            paidFor[account] += weight;
+            paidFor[tenant] += weight;
         } else {
-            promised[account]++;
+            promised[tenant]++;
         }
     }
 
@@ -92,27 +93,38 @@ final class ChangeRoom {
      * @param stake their average deposit, as a multiple of the least that is real
      * @param free what is left in this validator's lanes
      */
-    boolean take(int account, int bids, double stake, boolean isWithdrawal, int weight, int free) {
-        fit(account);
+    boolean take(int tenant, int bids, double stake, boolean isWithdrawal, int weight, int free) {
+        fit(tenant);
         int part = partOf(bids);
-        int paid = Math.max(paidFor[account], paysAhead(stake) ? part : 0);
+        int paid = Math.max(paidFor[tenant], paysAhead(stake) ? part : 0);
         int[] own = isWithdrawal ? ownWithdrawals : ownReplacements;
-        if (own[account] < Math.ceilDiv(free, OWN_PARTS) + (isWithdrawal ? paid : 0)) {
-            own[account] += weight;
+        if (own[tenant] < Math.ceilDiv(free, OWN_PARTS) + (isWithdrawal ? paid : 0)) {
+            own[tenant] += weight;
             return true;
         }
         int[] taken = isWithdrawal ? sharedWithdrawals : sharedReplacements;
         int used = all.stream().mapToInt(room -> room.sharedUsed).sum();
         // Each change may come alone.
-        int most = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(paidFor[account] + promised[account], part);
-        int unpaid = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(promised[account], paysAhead(stake) ? 0 : part);
-        boolean inFirstThird = used < shared / 3 && taken[account] < most;
-        if (!inFirstThird && !(isWithdrawal && taken[account] < unpaid && (used < shared || leavesFirstBids(free)))) {
+        int most = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(paidFor[tenant] + promised[tenant], part);
+        int unpaid = Allotment.FIRST_ENTRYS_WEIGHT * Math.max(promised[tenant], paysAhead(stake) ? 0 : part);
+        boolean inFirstThird = used < shared / 3 && taken[tenant] < most;
+        if (!inFirstThird && !(isWithdrawal && taken[tenant] < unpaid && (used < shared || leavesFirstBids(free)))) {
             return false;
         }
-        taken[account] += weight;
+        taken[tenant] += weight;
         sharedUsed += weight;
         return true;
+    }
+
+    /**
+     * Takes room for a withdrawal that frees nothing. Anyone can make any number of those, so they get only a small part of
+     * their own, and never what is kept for the bids that stand.
+     */
+    boolean takeForGuard(int tenant, int weight, int free) {
+        fit(tenant);
+        boolean fits = ownGuards[tenant] < Math.ceilDiv(free, OWN_PARTS);
+        ownGuards[tenant] += fits ? weight : 0;
+        return fits;
     }
 
     /** Any quorum must have room for them. Those of a later auction can wait until this one has ended. */
@@ -134,12 +146,13 @@ final class ChangeRoom {
         return stake < 1;
     }
 
-    private void fit(int account) {
-        if (account >= paidFor.length) {
-            paidFor = Arrays.copyOf(paidFor, 2 * account + 1);
+    private void fit(int tenant) {
+        if (tenant >= paidFor.length) {
+            paidFor = Arrays.copyOf(paidFor, 2 * tenant + 1);
             promised = Arrays.copyOf(promised, paidFor.length);
             ownReplacements = Arrays.copyOf(ownReplacements, paidFor.length);
             ownWithdrawals = Arrays.copyOf(ownWithdrawals, paidFor.length);
+            ownGuards = Arrays.copyOf(ownGuards, paidFor.length);
             sharedReplacements = Arrays.copyOf(sharedReplacements, paidFor.length);
             sharedWithdrawals = Arrays.copyOf(sharedWithdrawals, paidFor.length);
         }

@@ -3,6 +3,7 @@ package gavel.core.lane;
 import gavel.core.Self;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Bidders;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -14,7 +15,7 @@ public final class Deposits {
     private final Self self;
     private final Supplier<Bidders> bidders;
     private final Replica replica;
-    private final Book book;
+    private final DepositCounter counter;
     private final Allotment allotment;
     private final BookBarrier barrier;
 
@@ -22,24 +23,26 @@ public final class Deposits {
             Self self,
             Supplier<Bidders> bidders,
             Replica replica,
-            Book book,
+            DepositCounter counter,
             Allotment allotment,
             BookBarrier barrier) {
         this.self = self;
         this.bidders = bidders;
         this.replica = replica;
-        this.book = book;
+        this.counter = counter;
         this.allotment = allotment;
         this.barrier = barrier;
     }
 
+    /** Only the key that counts for it holds anything, and none does while it is suspended. */
     public long heldCents(int account) {
-        return book.heldCents(account);
+        AuctionKeys keys = bidders.get().keys(account);
+        return keys.suspended() ? 0 : counter.heldCents(keys.key());
     }
 
     /** How many of the account's changes have been counted. It is empty while the cut may leave one out. */
     public OptionalInt changeCount(int account) {
-        return book.changeCount(account);
+        return counter.changeCount(bidders.get().keys(account).key());
     }
 
     /** Tells {@code then} true once every entry that has a receipt by now is counted, or false if that cannot be known. */
@@ -55,9 +58,9 @@ public final class Deposits {
 
     /** What would now be held against that entry's account. */
     public Optional<Reason> objection(Entries entry) {
-        int account = bidders.get().number(entry.key(0));
-        return account < 0
-                ? Optional.of(Reason.UNKNOWN_ACCOUNT)
-                : allotment.overreach(account, entry, entry.slot(replica.auction(), self.shard(), 0));
+        Bidders all = bidders.get();
+        return Admission.objectionToKey(all, entry.key(0))
+                .or(() -> allotment.overreach(
+                        all.number(entry.key(0)), entry, entry.slot(replica.auction(), self.shard(), 0)));
     }
 }

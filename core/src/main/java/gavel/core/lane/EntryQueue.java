@@ -28,16 +28,15 @@ final class EntryQueue {
      * @param hasWaited whether it has already waited in vain for a receipt from another lane
      */
     record Arrival(
-            Entries entry, Digest leaf, Suspects.Source source, Request.Seat seat, long arrivedNs, boolean hasWaited) {}
+            Entries entry,
+            Digest leaf,
+            Digest slot,
+            Suspects.Source source,
+            Request.Seat seat,
+            long arrivedNs,
+            boolean hasWaited) {}
 
-    /**
-     * An entry whose signature and proof are good.
-     *
-     * @param bookIsCurrent whether the book is known to have every entry that had a receipt when this one came
-     */
-    record Sound(Arrival arrival, Digest slot, boolean bookIsCurrent) {}
-
-    record Verdict(Arrival arrival, Scrutiny.Finding finding) {}
+    record Verdict(Arrival arrival, Optional<Reason> flaw) {}
 
     /** After this long a client would rather have been refused. */
     private static final long LONGEST_WAIT_NS = Duration.ofSeconds(1).toNanos();
@@ -53,7 +52,7 @@ final class EntryQueue {
     private final Suspects suspects;
     private final Runnable onChecked;
     private final RoundRobin<Suspects.Source, Arrival> unchecked = new RoundRobin<>();
-    private final RoundRobin<Suspects.Source, Sound> checked = new RoundRobin<>();
+    private final RoundRobin<Suspects.Source, Arrival> checked = new RoundRobin<>();
     private int jobs;
     private long tickedNs;
 
@@ -75,14 +74,6 @@ final class EntryQueue {
         } else {
             unchecked.add(arrival.source(), arrival);
         }
-    }
-
-    /** Takes back an entry that has waited for the book, as if it had just come. */
-    void putBack(Sound sound) {
-        Arrival old = sound.arrival();
-        Arrival fresh =
-                new Arrival(old.entry(), old.leaf(), old.source(), old.seat(), host.monotonicNs(), old.hasWaited());
-        checked.add(fresh.source(), new Sound(fresh, sound.slot(), true));
     }
 
     /** A job has a fixed cost of many entries, so a second one starts only when it is full. */
@@ -119,21 +110,19 @@ final class EntryQueue {
     void expireWithoutTicks() {
         if (!isEmpty() && host.monotonicNs() - tickedNs > LONGEST_WAIT_IF_CHECKED_NS) {
             Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > LONGEST_WAIT_IF_CHECKED_NS;
-            Stream.concat(
-                            checked.removeWhile(sound -> isLate.test(sound.arrival())).stream()
-                                    .map(Sound::arrival),
-                            unchecked.removeWhile(isLate).stream())
+            Stream.concat(checked.removeWhile(isLate).stream(), unchecked.removeWhile(isLate).stream())
                     .forEach(arrival -> arrival.seat().refuse(Reason.BUSY));
         }
     }
 
-    Optional<Sound> poll() {
+    /** The next entry whose signature and proof are good. */
+    Optional<Arrival> poll() {
         while (!checked.isEmpty()) {
-            Sound next = checked.remove();
-            if (waitedNs(next.arrival()) <= LONGEST_WAIT_IF_CHECKED_NS) {
+            Arrival next = checked.remove();
+            if (waitedNs(next) <= LONGEST_WAIT_IF_CHECKED_NS) {
                 return Optional.of(next);
             }
-            next.arrival().seat().refuse(Reason.BUSY);
+            next.seat().refuse(Reason.BUSY);
         }
         return Optional.empty();
     }
@@ -141,7 +130,7 @@ final class EntryQueue {
     /** Takes out all that waits, except what a job has now. */
     void drain(Consumer<Arrival> each) {
         while (!checked.isEmpty()) {
-            each.accept(checked.remove().arrival());
+            each.accept(checked.remove());
         }
         while (!unchecked.isEmpty()) {
             each.accept(unchecked.remove());
@@ -182,18 +171,18 @@ final class EntryQueue {
         List<Scrutiny.Finding> findings =
                 scrutiny.of(Entries.concat(arrivals.stream().map(Arrival::entry).toList()));
         return IntStream.range(0, arrivals.size())
-                .mapToObj(i -> new Verdict(arrivals.get(i), findings.get(i)))
+                .mapToObj(i -> new Verdict(arrivals.get(i), findings.get(i).flaw()))
                 .toList();
     }
 
     private void sort(Verdict verdict) {
         Arrival arrival = verdict.arrival();
-        Scrutiny.Finding finding = verdict.finding();
-        if (finding.flaw().isPresent()) {
-            suspects.wasted(arrival.source());
-            arrival.seat().refuse(finding.flaw().get());
+
+        if (verdict.flaw().isPresent()) {
+            suspects.forged(arrival.source());
+            arrival.seat().refuse(verdict.flaw().get());
         } else {
-            checked.add(arrival.source(), new Sound(arrival, finding.slot(), false));
+            checked.add(arrival.source(), arrival);
         }
     }
 }

@@ -33,7 +33,8 @@ final class FirstBids implements IntSupplier {
             Bidders all = bidders.get();
             toCome = IntStream.range(0, all.count())
                     .filter(account -> all.shard(account) == self.shard())
-                    .map(account -> Math.max(0, OF_AN_ACCOUNT - book.entryCount(account)))
+                    .map(account -> Math.max(
+                            0, OF_AN_ACCOUNT - book.entryCount(all.keys(account).key())))
                     .sum();
         }
         return toCome;

@@ -3,18 +3,17 @@ package gavel.core.lane;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StoredBatch;
 
-/** A batch in memory. Its signature, and the certificate inside one of version 1, stay on disk. */
-public record Held(BatchId id, BatchHeader header, Entries entries, boolean v1) {
+/** A batch in memory. Its signature stays on disk. */
+public record Held(BatchId id, BatchHeader header, Entries entries) {
     public Held(StoredBatch batch, BatchId id) {
-        this(id, batch.header(), batch.entries(), batch instanceof BatchV1);
+        this(id, batch.header(), batch.entries());
     }
 
     Held withoutEntries() {
-        return new Held(id, header, Entries.NONE, v1);
+        return new Held(id, header, Entries.NONE);
     }
 
     LaneId lane() {

@@ -146,6 +146,15 @@ public final class Inheritance {
         return owedInFlight.keySet().stream().allMatch(this::holdsAllThatMayCount);
     }
 
+    /** Whether the {@link LeafIndex} has every entry that a quorum could have voted for before this start. */
+    boolean findsEveryEntry() {
+        return isRefilled()
+                && holdsVotesInFlight()
+                && replica.spares().isEmpty()
+                && replica.leaves().isWhole()
+                && !replica.leaves().hasRemoved();
+    }
+
     /** Keeps as spares the owed batches that the lanes will not fetch. Call it whenever the peers are asked about them. */
     public void fetchWhatStaysOwed() {
         long nowNs = self.host().monotonicNs();

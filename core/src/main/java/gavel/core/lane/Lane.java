@@ -280,14 +280,6 @@ final class Lane {
         return Optional.of(new StampedBatch(batch.header(), stampNs, batch.entries()));
     }
 
-    /** A batch's stamp as far as it is known, or 0. */
-    long stampNs(int number) {
-        return Stream.<Stamped>concat(recorded.of(number).stream(), certificates.of(number).stream())
-                .mapToLong(Stamped::stampNs)
-                .min()
-                .orElse(0);
-    }
-
     /** The stamp of a batch in the cut, once the lane is held up to the cut. */
     OptionalLong finalStampNs(int number) {
         return cut == null || chain.size() < cutHeight || number > cutHeight

@@ -3,6 +3,7 @@ package gavel.core.lane;
 import gavel.core.Peer;
 import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.legacy.OldDeposits;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Listing;
 import gavel.protocol.api.Answers;
@@ -49,9 +50,10 @@ public final class Lanes {
     private final Receipts receipts;
     private final Repair repair;
     private final Inheritance inheritance;
+    private final SlotIndex slots;
     private final Book book;
     private final Allotment allotment;
-    private final Bookkeeper bookkeeper;
+
     private final BookBarrier barrier;
     private final Deposits deposits;
     private final Vouchers vouchers;
@@ -91,28 +93,26 @@ public final class Lanes {
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
         this.ticker = new Ticker(self, new Steps());
-        this.inbox = new TickInbox(self, listing, replica, allowances);
-        this.voter = new Voter(self, replica, listing.closeNs(), this::isStalled, this::wakeAfter);
+        this.inbox = new TickInbox(self, auction.get(), replica, allowances);
+        this.voter =
+                new Voter(self, replica, listing.closeNs(), auction.get().hasLines(), this::isStalled, this::wakeAfter);
         this.receipts = new Receipts(self, replica, listing.closeNs(), this::beforeAskingAcks);
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
-        this.book = new Book(self.host().random().nextLong());
-        this.allotment = new Allotment(
-                self,
-                bidders,
-                book,
-                at -> replica.lane(at.lane()).stampNs(at.batch()),
-                committedCents,
-                heap.rooms(),
-                listing.closeNs());
-        this.bookkeeper = new Bookkeeper(self, bidders, book, allotment);
+        long salt = self.host().random().nextLong();
+        this.slots = new SlotIndex(salt);
+        this.book = new Book(slots, salt);
+        DepositCounter counter = auction.get().hasLines() ? book : new OldDeposits(salt);
+        this.allotment = new Allotment(self, bidders, book, committedCents, heap.rooms(), listing.closeNs());
+
+        Bookkeeper bookkeeper = new Bookkeeper(self, slots, counter, allotment);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.lateIndex = new LateIndex(self, replica, open);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
         this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
-        this.lookups = new Lookups(self, replica, book, barrier, receipts, checker);
-        this.deposits = new Deposits(self, bidders, replica, book, allotment, barrier);
+        this.lookups = new Lookups(self, replica, slots, barrier, receipts, checker);
+        this.deposits = new Deposits(self, bidders, replica, counter, allotment, barrier);
     }
 
     public FirmLanes firm() {
@@ -154,7 +154,18 @@ public final class Lanes {
             owner = new Owner(
                     proposer,
                     new Admission(
-                            self, auction, replica, proposer, receipts, lookups, allotment, barrier, open, ticker));
+                            self,
+                            auction,
+                            replica,
+                            proposer,
+                            receipts,
+                            lookups,
+                            slots,
+                            book,
+                            allotment,
+                            inheritance,
+                            open,
+                            ticker));
         }
         Optional<Consumer<Answers>> taken =
                 open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
@@ -206,11 +217,6 @@ public final class Lanes {
                     LaneMessage.AttestCut _,
                     LaneMessage.Attested _ -> throw new IllegalArgumentException("the lanes do not take " + message);
         }
-    }
-
-    /** The ledger may have more accounts. */
-    public void followLedger() {
-        bookkeeper.followLedger();
     }
 
     /** How far behind the shard is with its share work. */
@@ -308,9 +314,12 @@ public final class Lanes {
     }
 
     private void onAskVotes(int sender, List<Promise> batches) {
-        if (batches.isEmpty()
+        if (!auction.get().hasLines()
+                || batches.isEmpty()
                 || batches.size() > Lane.WINDOW
-                || !batches.stream().allMatch(it -> it.batch().lane().owner() == sender)) {
+                || !batches.stream()
+                        .allMatch(it -> it instanceof Promise.Signed
+                                && it.batch().lane().owner() == sender)) {
             return;
         }
         inbox.drain();

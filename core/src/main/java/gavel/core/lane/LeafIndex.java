@@ -48,6 +48,7 @@ final class LeafIndex {
     private final Deque<Run> unindexed = new ArrayDeque<>();
 
     private int nextSerial = 1;
+    private boolean hasRemoved;
 
     /** @param salt secret from bidders, who could otherwise grind leaves that collide */
     LeafIndex(long salt) {
@@ -111,8 +112,14 @@ final class LeafIndex {
         }
     }
 
+    /** Whether a batch has been let go. It may have taken the cell of an entry that an earlier batch has too. */
+    boolean hasRemoved() {
+        return hasRemoved;
+    }
+
     /** Lets a batch go that will never be certified. Those are a liar's, and few. */
     void remove(Held batch) {
+        hasRemoved = true;
         runs.reversed().stream()
                 .filter(run -> run.batch.id().equals(batch.id()))
                 .findFirst()

@@ -35,7 +35,7 @@ final class Lookups {
 
     private final Self self;
     private final Replica replica;
-    private final Book book;
+    private final SlotIndex index;
     private final BookBarrier barrier;
     private final Receipts receipts;
     private final FirmLanes firm;
@@ -44,10 +44,10 @@ final class Lookups {
     private final Queue<Question> held = new PriorityQueue<>((a, b) -> Long.signum(a.dueNs() - b.dueNs()));
     private boolean looking;
 
-    Lookups(Self self, Replica replica, Book book, BookBarrier barrier, Receipts receipts, FirmLanes firm) {
+    Lookups(Self self, Replica replica, SlotIndex index, BookBarrier barrier, Receipts receipts, FirmLanes firm) {
         this.self = self;
         this.replica = replica;
-        this.book = book;
+        this.index = index;
         this.barrier = barrier;
         this.receipts = receipts;
         this.firm = firm;
@@ -104,8 +104,8 @@ final class Lookups {
 
     private void ask(Digest slot, Request.Seat seat, Duration wait, Consumer<Request.Seat> ifAbsent) {
         Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
-        // The book has this process's own batch from its receipt on, and the certificate may come later.
-        boolean found = book.locate(slot).flatMap(this::certified).isPresent();
+        // The index has this process's own batch from its receipt on, and the certificate may come later.
+        boolean found = index.locate(slot).flatMap(this::certified).isPresent();
         if (!wait.isPositive() || found || firm.complete()) {
             answer(question, wait.isPositive());
             return;
@@ -138,12 +138,12 @@ final class Lookups {
 
     private Optional<LeafIndex.Location> locate(Digest slot) {
         // Until the cut, a stalled lane's last batches have receipts though they are not firm.
-        return book.locate(slot)
-                .or(() -> book.locateAhead(slot).filter(_ -> !replica.isCut()))
+        return index.locate(slot)
+                .or(() -> index.locateAhead(slot).filter(_ -> !replica.isCut()))
                 .flatMap(this::certified);
     }
 
-    private Optional<LeafIndex.Location> certified(Book.Location at) {
+    private Optional<LeafIndex.Location> certified(SlotIndex.Location at) {
         long longAgoNs = self.host().monotonicNs() - FOR_THE_CUT.toNanos();
         return replica.lane(at.lane())
                 .certified(at.batch())

@@ -6,7 +6,6 @@ import gavel.protocol.close.Cut;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
@@ -325,9 +324,7 @@ final class Replica {
 
     /** One that does not fit stays on disk, unless it tells its lane's size or may be the record of a vote in flight. */
     private void load(StoredBatch stored) {
-        if (stored instanceof BatchV1 old) {
-            old.previous().ifPresent(below -> certify(BatchCertificate.of(self.cluster(), below)));
-        }
+        stored.carried().certificates(self.cluster()).forEach(this::certify);
         Held batch = new Held(stored, stored.id());
         int aboveTip = batch.number() - lane(batch.lane()).height();
         leftToLoad -= batch.weight();

@@ -60,13 +60,14 @@ final class Room {
     /**
      * Takes room for one of the account's entries, if it may have more.
      *
+     * @param tenant its number in {@link Rooms}
      * @param stake its average deposit, as a multiple of the least that is real
      * @param free what is left in this validator's lanes
      * @param accounts how many the shard has
      */
-    boolean take(int account, boolean funded, double stake, int weight, int free, int accounts) {
-        if (account >= ownTaken.length) {
-            ownTaken = Arrays.copyOf(ownTaken, 2 * account + 1);
+    boolean take(int tenant, boolean funded, double stake, int weight, int free, int accounts) {
+        if (tenant >= ownTaken.length) {
+            ownTaken = Arrays.copyOf(ownTaken, 2 * tenant + 1);
             largeTaken = Arrays.copyOf(largeTaken, ownTaken.length);
         }
         long own = 0;
@@ -74,13 +75,13 @@ final class Room {
         int largeLeft = (int) (FOR_LARGE_TRADERS * capacity);
         int unreservedLeft = (int) (UNRESERVED * capacity);
         for (Room room : all) {
-            own += account < room.ownTaken.length ? room.ownTaken[account] : 0;
-            large += account < room.largeTaken.length ? room.largeTaken[account] : 0;
+            own += tenant < room.ownTaken.length ? room.ownTaken[tenant] : 0;
+            large += tenant < room.largeTaken.length ? room.largeTaken[tenant] : 0;
             largeLeft -= room.largeUsed;
             unreservedLeft -= room.unreservedUsed;
         }
-        if (Math.min(own, (long) PARTS_OF_OWN_PART * ownTaken[account]) * Math.min(accounts, MOST_PARTS) < free) {
-            ownTaken[account] += weight;
+        if (Math.min(own, (long) PARTS_OF_OWN_PART * ownTaken[tenant]) * Math.min(accounts, MOST_PARTS) < free) {
+            ownTaken[tenant] += weight;
             return true;
         }
         if (free <= FOR_SMALL_BIDDERS * capacity) {
@@ -88,7 +89,7 @@ final class Room {
         }
         // Less than it leaves, so that after one account's copies a standard day still fits.
         if (stake * largeLeft >= FOR_LARGE_TRADERS * capacity && 3 * large < 2 * largeLeft) {
-            largeTaken[account] += weight;
+            largeTaken[tenant] += weight;
             largeUsed += weight;
             return true;
         }

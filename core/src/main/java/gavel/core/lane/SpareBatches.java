@@ -45,6 +45,10 @@ final class SpareBatches {
         disk.scanSpares(this::add);
     }
 
+    boolean isEmpty() {
+        return kept.isEmpty();
+    }
+
     boolean has(BatchId batch) {
         return kept.containsKey(batch);
     }

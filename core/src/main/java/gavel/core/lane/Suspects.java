@@ -25,7 +25,7 @@ final class Suspects {
     /**
      * A forger can name any account, but cannot share its connection.
      *
-     * @param changes whether these are replacements and withdrawals, which must not wait behind bids that find no room
+     * @param changes whether these change bids that hold deposits, and so must not wait behind bids that find no room
      */
     record Source(long connection, int account, boolean changes) implements Comparable<Source> {
         /** A sender chooses the account, and so the hash code. Among equal ones a map can still search by this. */
@@ -67,6 +67,12 @@ final class Suspects {
             raise(connectionOf(source), CONNECTION_SCORE);
         }
         raise(source, SUSPECT_SCORE);
+    }
+
+    /** It counts against both of the sender's sources, or a forger could tell from its answers which lines hold bids. */
+    void forged(Source source) {
+        wasted(source);
+        raise(new Source(source.connection(), source.account(), !source.changes()), SUSPECT_SCORE);
     }
 
     void useful(Source source) {

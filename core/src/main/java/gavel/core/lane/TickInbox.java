@@ -3,16 +3,14 @@ package gavel.core.lane;
 import gavel.core.Self;
 import gavel.core.Threshold;
 import gavel.core.message.LaneMessage;
-import gavel.protocol.Listing;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.BatchV1;
-import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.lane.Votes;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.quorum.Checks;
 import gavel.wire.MerkleTree;
 import java.util.ArrayList;
@@ -39,15 +37,17 @@ final class TickInbox {
     private record Check(int sender, boolean isVote, Function<Checks, BooleanSupplier> verdict, Runnable take) {}
 
     private final Self self;
-    private final Listing listing;
+    private final int lots;
+    private final boolean takesEntries;
     private final Replica replica;
     private final Allowances allowances;
     private final List<Arrival> waiting = new ArrayList<>();
     private final int[] weightBySender;
 
-    TickInbox(Self self, Listing listing, Replica replica, Allowances allowances) {
+    TickInbox(Self self, Auction auction, Replica replica, Allowances allowances) {
         this.self = self;
-        this.listing = listing;
+        this.lots = auction.listing().lots().size();
+        this.takesEntries = auction.hasLines();
         this.replica = replica;
         this.allowances = allowances;
         this.weightBySender = new int[self.cluster().size() + 1];
@@ -80,7 +80,10 @@ final class TickInbox {
             arrival.tick().votes().forEach(list -> checks.add(check(arrival.sender(), list)));
         }
         for (Arrival arrival : waiting) {
-            arrival.tick().batch().ifPresent(batch -> checks.add(check(arrival.sender(), batch)));
+            arrival.tick()
+                    .batch()
+                    .filter(_ -> takesEntries)
+                    .ifPresent(batch -> checks.add(check(arrival.sender(), batch)));
         }
         waiting.clear();
         Arrays.fill(weightBySender, 0);
@@ -119,7 +122,7 @@ final class TickInbox {
     void take(StoredBatch stored, BatchId id, MerkleTree tree) {
         Held batch = new Held(stored, id);
         Entries entries = batch.entries();
-        int lots = listing.lots().size();
+
         if (!replica.mayOpen(id.lane())
                 || !batch.header().auction().equals(replica.auction())
                 || batch.header().shard() != self.shard()
@@ -131,16 +134,20 @@ final class TickInbox {
         if (lane.wants(id)
                 && (lane.isCertified(id)
                         ? replica.hasMemory()
-                        : !replica.isCut() && replica.hasRoom(batch) && absorbCarried(stored))) {
+                        : !replica.isCut() && replica.hasRoom(batch) && mayCount(stored))) {
             replica.keep(stored, batch, tree);
         }
     }
 
-    /** The certificate inside a stored batch of version 1 is trusted at the next start, and its owner may have forged it. */
-    private boolean absorbCarried(StoredBatch stored) {
-        return !(stored instanceof BatchV1 old)
-                || replica.absorb(new CertificateBundle(
-                        List.of(), List.of(), old.previous().stream().toList()));
+    /**
+     * Whether a batch with no certificate could come to have one. Nothing gets a vote that is not stored. In an auction
+     * without lines it may have had its votes before the upgrade, and what it carries is trusted at the next start.
+     */
+    private boolean mayCount(StoredBatch stored) {
+        Entries entries = stored.entries();
+        return takesEntries
+                ? stored instanceof Batch && IntStream.range(0, entries.count()).noneMatch(entries::isRetired)
+                : replica.absorb(stored.carried());
     }
 
     private Check check(int sender, Votes list) {

@@ -33,12 +33,12 @@ final class UncountedEntries {
     }
 
     /** @param left what the book says that the account may still send */
-    boolean allowsMore(int account, int left) {
-        return (earlier.getOrDefault(account, 0) + recent.getOrDefault(account, 0) + 1) * (validators - 1) < left
-                || !(earlier.containsKey(account) || recent.containsKey(account));
+    boolean allowsMore(int tenant, int left) {
+        return (earlier.getOrDefault(tenant, 0) + recent.getOrDefault(tenant, 0) + 1) * (validators - 1) < left
+                || !(earlier.containsKey(tenant) || recent.containsKey(tenant));
     }
 
-    void add(int account) {
-        recent.merge(account, 1, Integer::sum);
+    void add(int tenant) {
+        recent.merge(tenant, 1, Integer::sum);
     }
 }

@@ -88,6 +88,7 @@ final class Voter {
     private final Self self;
     private final Replica replica;
     private final long closeNs;
+    private final boolean takesEntries;
     private final Predicate<Held> isStalled;
     private final Consumer<Duration> wakeAfter;
     private final Map<LaneId, Progress> progress = new HashMap<>();
@@ -103,11 +104,21 @@ final class Voter {
     /** This tick's acks, with their statements. */
     private final Map<Claim, Digest> acks = new LinkedHashMap<>();
 
-    /** @param wakeAfter asks for another tick, when only time stands between this process and an ack */
-    Voter(Self self, Replica replica, long closeNs, Predicate<Held> isStalled, Consumer<Duration> wakeAfter) {
+    /**
+     * @param takesEntries false in an auction without lines, where it only acks what was certified before the upgrade
+     * @param wakeAfter asks for another tick, when only time stands between this process and an ack
+     */
+    Voter(
+            Self self,
+            Replica replica,
+            long closeNs,
+            boolean takesEntries,
+            Predicate<Held> isStalled,
+            Consumer<Duration> wakeAfter) {
         this.self = self;
         this.replica = replica;
         this.closeNs = closeNs;
+        this.takesEntries = takesEntries;
         this.isStalled = isStalled;
         this.wakeAfter = wakeAfter;
         replica.lanes().forEach(lane -> progress.put(lane.id(), new Progress(lane.height())));
@@ -140,7 +151,9 @@ final class Voter {
         long floorNs = replica.votes().floorNs();
         unbacked.clear();
         for (Lane lane : replica.lanes()) {
-            vote(lane, floorNs);
+            if (takesEntries) {
+                vote(lane, floorNs);
+            }
             ackNew(lane, wallNs, floorNs);
         }
         serveAsked((asker, lane, batch) -> {
@@ -193,10 +206,6 @@ final class Voter {
         int height = lane.height();
         known.records.removeIf(lane.recorded()::reaches);
         Optional<Held> below = lane.certified(height);
-        if (lane.tip().flatMap(BatchCertificate::v1).isPresent()
-                || below.filter(Held::v1).isPresent()) {
-            return;
-        }
         for (int number = height + 1; number <= height + Lane.WINDOW; number++) {
             Optional<Held> next = lane.candidate(number);
             if (next.isEmpty()
@@ -231,8 +240,7 @@ final class Voter {
     private static boolean follows(Lane lane, Held batch, Optional<Held> below) {
         BatchHeader header = batch.header();
         Optional<BatchId> parent = below.map(Held::id).or(() -> lane.tip().map(BatchCertificate::batch));
-        return !batch.v1()
-                && header.parent().equals(parent.map(BatchId::digest).orElse(Digest.ZERO))
+        return header.parent().equals(parent.map(BatchId::digest).orElse(Digest.ZERO))
                 && below.map(it -> header.first() == it.header().end())
                         .orElse(parent.isPresent() || header.first() == 0);
     }

@@ -13,7 +13,7 @@
  *
  * <p>Beside the ticks, {@code Repair} makes up for lost messages, and {@code Inheritance} for a lost disk. {@code
  * Checker} checks the signatures that {@code Vouchers} do not cover, and gives {@code FirmLanes} to the opening and the
- * tally. The {@code Book} answers for deposits. {@code Limits}, {@code Allowances} and {@code Suspects} bound what a peer
+ * tally. The {@code Book} of lines answers for deposits. {@code Limits}, {@code Allowances} and {@code Suspects} bound what a peer
  * or a bidder can cost.
  */
 package gavel.core.lane;

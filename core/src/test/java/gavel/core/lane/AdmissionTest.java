@@ -25,7 +25,6 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,8 +75,8 @@ class AdmissionTest {
         Reply reply = bench.submit(Entries.concat(List.of(
                 forged(bid(10)),
                 SEALER.sign(copied, List.of(ACCOUNT)),
-                bid(ACCOUNT, 1, 10, Optional.empty()),
-                bid(stranger, 0, 10, Optional.empty()),
+                bid(ACCOUNT, 1, 10),
+                bid(stranger, 0, 10),
                 bid(FUNDS + 1),
                 bid(7))));
         bench.runWithPeers(200);
@@ -171,7 +170,7 @@ class AdmissionTest {
         for (int from = 0; from < burst.count(); from += gavel.protocol.api.Limits.ENTRIES) {
             replies.add(bench.send(1, burst.slice(from, from + gavel.protocol.api.Limits.ENTRIES)));
         }
-        Reply single = bench.send(2, bid(PENNILESS, 0, 0, Optional.empty()));
+        Reply single = bench.send(2, bid(PENNILESS, 0, 0));
         bench.runWithPeers(600);
         assertThat(single.receipt().rank().batch())
                 .as("the first batch left before it came")
@@ -182,8 +181,7 @@ class AdmissionTest {
     @Test
     void aForgerGetsATrickleOfChecksAndDoesNotHoldUpTheOthersInItsRequest() {
         bench.submit(times(20, forged(bid(1))));
-        Reply reply = bench.submit(
-                Entries.concat(List.of(times(200, forged(bid(1))), bid(PENNILESS, 0, 0, Optional.empty()))));
+        Reply reply = bench.submit(Entries.concat(List.of(times(200, forged(bid(1))), bid(PENNILESS, 0, 0))));
         bench.runWithPeers(200);
         assertThat(Collections.frequency(reply.words(), "bad_signature")).isBetween(1, 64);
         assertThat(reply.words().subList(64, 200)).containsOnly("busy");

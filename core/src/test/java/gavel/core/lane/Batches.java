@@ -5,8 +5,9 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Acks;
@@ -23,6 +24,7 @@ import gavel.protocol.lane.Votes;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +42,7 @@ final class Batches {
     static final Sealer SEALER = new Sealer(CLUSTER, AUCTION);
     static final Sealer.Bidder ACCOUNT = new Sealer.Bidder(SigningKey.generate(new Random(7)), 0);
     static final Sealer.Bidder PENNILESS = new Sealer.Bidder(SigningKey.generate(new Random(9)), 0);
+    static final Sealer.Bidder NEW_KEY = new Sealer.Bidder(SigningKey.generate(new Random(11)), 0);
     static final LaneId LANE = new LaneId(2, 1);
     static final long FUNDS = 1_000;
     static final Random RANDOM = new Random(8);
@@ -50,17 +53,63 @@ final class Batches {
         return Duration.ofMillis(ms).toNanos();
     }
 
+    /** A plain bid, which is alone on its line. */
     static Entries bid(long depositCents) {
-        return bid(ACCOUNT, 0, depositCents, Optional.empty());
+        return bid(ACCOUNT, 0, depositCents);
     }
 
-    static Entries replacement(Change change, long depositCents) {
-        return bid(ACCOUNT, 0, depositCents, Optional.of(change));
-    }
-
-    static Entries bid(Sealer.Bidder bidder, int lot, long depositCents, Optional<Change> replaces) {
+    static Entries bid(Sealer.Bidder bidder, int lot, long depositCents) {
         return SEALER.bids(
-                List.of(new Sealer.Draft(bidder, lot, new Money(1), new Money(depositCents), replaces)), RANDOM);
+                List.of(new Sealer.Draft(bidder, lot, new Money(1), new Money(depositCents), Optional.empty())),
+                RANDOM);
+    }
+
+    /** Revisions count from the least that is a date. */
+    static Entries bidOn(int line, int revision, long depositCents) {
+        return bidOn(ACCOUNT, Line.numbered(line), revision, depositCents);
+    }
+
+    static Entries bidOn(Sealer.Bidder bidder, Line line, int revision, long depositCents) {
+        Sealer.Value value = Sealer.Value.bid(
+                bidder,
+                0,
+                line,
+                new Revision(Revision.LEAST + revision),
+                Entries.NO_MARK,
+                new Money(1),
+                new Money(depositCents));
+        return SEALER.seal(List.of(value), RANDOM);
+    }
+
+    static Entries withdrawal(int line, int revision) {
+        return withdrawal(ACCOUNT, Line.numbered(line), revision);
+    }
+
+    static Entries withdrawal(Sealer.Bidder bidder, Line line, int revision) {
+        Sealer.Value value =
+                Sealer.Value.withdrawal(bidder, 0, line, new Revision(Revision.LEAST + revision), Entries.NO_MARK);
+        return SEALER.seal(List.of(value), RANDOM);
+    }
+
+    /** A replacement as 1.2.0 made it if the count is 0, and as 2.0.0 did otherwise. Its proof is bad. */
+    static Entries countedChange(Entries of, int count, long depositCents) {
+        ByteBuffer entry = ByteBuffer.wrap(bid(depositCents).bytes())
+                .put(0, (byte) (count == 0 ? 1 : 2))
+                .putChar(Entries.LOT_AT, (char) count)
+                .put(Entries.LINE_AT, slot(of).bytes());
+        return SEALER.sign(entry.array(), List.of(ACCOUNT));
+    }
+
+    /** As 3.0.0 made it. */
+    static Entries affirmation(Entries of) {
+        ByteBuffer entry = ByteBuffer.wrap(withdrawal(1, 1).bytes())
+                .put(Entries.LINE_AT, slot(of).bytes())
+                .put(Entries.U_AT, slot(of).bytes());
+        return SEALER.sign(entry.array(), List.of(ACCOUNT));
+    }
+
+    static Entries all(Entries... entries) {
+        return Entries.concat(List.of(entries));
     }
 
     /** So many different bids with no deposit. */

@@ -61,8 +61,12 @@ final class Bench {
     /** Long enough for a tick that no quorum hurries. */
     static final int TICK_MS = 50;
 
+    private static final Instruction.ListAuction LISTED =
+            new Instruction.ListAuction(LISTING, SEALER.reserves(List.of(Money.ZERO), RANDOM));
+
     final ManualHost host;
     final Self self;
+    final Ledger ledger = new Ledger(CLUSTER);
     final Auction auction;
     final Rooms rooms = new Rooms();
     final Lanes lanes;
@@ -95,6 +99,9 @@ final class Bench {
         }
     };
 
+    /** What the exchange has ordered, after the accounts and their funds. */
+    private final List<Instruction> orders = new ArrayList<>();
+
     private int ticksTold;
     private int ticksAnswered;
 
@@ -103,22 +110,21 @@ final class Bench {
     }
 
     Bench(ManualHost host, int boot) {
-        this(host, boot, Map.of());
+        this(host, boot, Map.of(), List.of(LISTED));
     }
 
-    private Bench(ManualHost host, int boot, Map<Integer, Inheritance.Memory> memories) {
+    private Bench(ManualHost host, int boot, Map<Integer, Inheritance.Memory> memories, List<Instruction> orders) {
         this.host = host;
         self = ALL.self(1, host);
         self.learnBoot(1, boot);
-        Ledger ledger = new Ledger(CLUSTER);
         for (Instruction instruction : List.of(
                 new Instruction.Enrol(List.of(
                         new Instruction.Enrolment("a", ACCOUNT.key().verifyingKey(), Optional.empty()),
                         new Instruction.Enrolment("b", PENNILESS.key().verifyingKey(), Optional.empty()))),
-                new Instruction.Credit("c", List.of(new Instruction.Transfer("a", new Money(FUNDS)))),
-                new Instruction.ListAuction(LISTING, SEALER.reserves(List.of(Money.ZERO), RANDOM)))) {
+                new Instruction.Credit("c", List.of(new Instruction.Transfer("a", new Money(FUNDS)))))) {
             ledger.apply(List.of(Order.sign(CLUSTER, ALL.exchange(), 1, instruction)));
         }
+        orders.forEach(this::log);
         auction = ledger.auction(AUCTION).orElseThrow();
         lanes = new Lanes(self, () -> auction, this::isOpen, this::heldCents, heap, () -> {}, this::onCertified);
         closing = new Closing(self, AUCTION, ns(CLOSE_MS), lanes, cutsSubmitted::add);
@@ -140,7 +146,19 @@ final class Bench {
 
     /** The same, once it has recovered with these memories of its peers. */
     Bench restarted(Map<Integer, Inheritance.Memory> memories) {
-        return new Bench(host.afterCrash(), self.boots().of(1) + 1, memories);
+        return new Bench(host.afterCrash(), self.boots().of(1) + 1, memories, orders);
+    }
+
+    /** The same, as if a release before 4.0.0 had listed the auction and run until now. */
+    Bench upgraded(Map<Integer, Inheritance.Memory> memories) {
+        return new Bench(
+                host.afterCrash(), self.boots().of(1) + 1, memories, List.of(new Instruction.ListAuctionV1(LISTED)));
+    }
+
+    /** The exchange's order reaches this validator's ledger. */
+    void log(Instruction instruction) {
+        orders.add(instruction);
+        ledger.apply(List.of(Order.sign(CLUSTER, ALL.exchange(), orders.size(), instruction)));
     }
 
     long nowMs() {

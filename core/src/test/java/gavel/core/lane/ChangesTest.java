@@ -1,21 +1,24 @@
 package gavel.core.lane;
 
 import static gavel.core.lane.Batches.ACCOUNT;
-import static gavel.core.lane.Batches.SEALER;
+import static gavel.core.lane.Batches.all;
 import static gavel.core.lane.Batches.bid;
+import static gavel.core.lane.Batches.bidOn;
 import static gavel.core.lane.Batches.bids;
-import static gavel.core.lane.Batches.replacement;
 import static gavel.core.lane.Batches.slot;
+import static gavel.core.lane.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
 import gavel.protocol.api.Reason;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,23 +28,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangesTest {
     private static final int BIDS = 40;
 
+    private final Bench large = new Bench();
+    private final Book book = new Book(new SlotIndex(1), 1);
+    private final Allotment allotment = new Allotment(
+            large.self,
+            large.auction::bidders,
+            book,
+            _ -> book.heldCents(ACCOUNT.key().verifyingKey()),
+            new Rooms(),
+            1);
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void withNoRoomLeftEveryBidCanBeLoweredAndThenWithdrawn(boolean restarts) {
         Bench bench = small();
-        List<Entries> bids = Stream.generate(() -> bid(2)).limit(BIDS).toList();
-        assertThat(send(bench, Entries.concat(bids))).containsOnly("receipt");
+        assertThat(send(bench, lines().map(line -> bidOn(line, 1, 2)))).containsOnly("receipt");
         if (restarts) {
             bench = bench.restarted();
             bench.run(500);
         }
         useUpTheRoom(bench);
 
-        List<Change> first = bids.stream().map(bid -> Change.first(slot(bid))).toList();
-        assertThat(send(bench, first.stream().map(change -> replacement(change, 1))))
+        assertThat(send(bench, lines().map(line -> bidOn(line, 2, 1))))
                 .hasSize(BIDS)
                 .containsOnly("receipt");
-        assertThat(send(bench, first.stream().map(change -> SEALER.withdrawal(ACCOUNT, 0, change.next()))))
+        assertThat(send(bench, lines().map(line -> withdrawal(line, 3))))
                 .hasSize(BIDS)
                 .containsOnly("receipt");
         assertThat(bench.heldCents(0)).isZero();
@@ -49,70 +60,95 @@ class ChangesTest {
 
     @Test
     void bidsThatAnotherValidatorTookCanBeWithdrawnOneByOneWithNoRoomLeft() {
-        Bench bench = new Bench();
-        Book book = new Book(1);
-        Allotment allotment =
-                new Allotment(bench.self, bench.auction::bidders, book, _ -> 0, book::heldCents, new Rooms(), 1);
-        List<Entries> bids = Stream.generate(() -> bid(1)).limit(BIDS).toList();
-        bids.forEach(bid -> book.count(slot(bid), 0, bid, 0));
-        int forChangesOnly = Proposer.keptForChanges(bench.self);
-        assertThat(admit(allotment, bid(1), forChangesOnly)).contains(Reason.BUSY);
+        lines().map(line -> bidOn(line, 1, 1)).forEach(bid -> book.count(slot(bid), bid, 0));
+        int forChangesOnly = Proposer.keptForChanges(large.self);
+        assertThat(admit(bid(1), forChangesOnly)).contains(Reason.BUSY);
 
         // The others of a quorum take the rest.
-        for (Entries bid : bids.subList(0, Math.ceilDiv(BIDS, Batches.CLUSTER.quorum()))) {
-            assertThat(admit(allotment, SEALER.withdrawal(ACCOUNT, 0, Change.first(slot(bid))), forChangesOnly))
-                    .isEmpty();
+        for (int line = 1; line <= Math.ceilDiv(BIDS, Batches.CLUSTER.quorum()); line++) {
+            assertThat(admit(withdrawal(line, 2), forChangesOnly)).isEmpty();
         }
     }
 
     @Test
-    void aChangeOfNoBidFindsNoFurtherRoom() {
+    void aFirstBidOnALineTakesNoRoomForChangesNorDoesOneAfterAWithdrawal() {
         Bench bench = small();
-        send(bench, bid(2));
+        send(bench, all(bidOn(1, 1, 2), bidOn(2, 1, 2), withdrawal(2, 2)));
         useUpTheRoom(bench);
-        assertThat(send(bench, SEALER.withdrawal(ACCOUNT, 0, Change.first(slot(bid(2))))))
-                .containsExactly("busy");
+        assertThat(send(bench, all(bidOn(3, 1, 2), bidOn(2, 3, 2), bidOn(1, 0, 2), bidOn(1, 2, 2))))
+                .containsExactly("busy", "busy", "busy", "receipt");
+    }
+
+    @Test
+    void withNoRoomLeftAFewLinesThatShowNoBidCanBeWithdrawnAndThenStillEveryBid() {
+        Bench bench = small();
+        send(bench, lines().map(line -> bidOn(line, 1, 2)));
+        useUpTheRoom(bench);
+
+        assertThat(send(bench, withdrawal(BIDS + 1, 1))).containsExactly("receipt");
+        List<String> more = send(bench, lines().map(line -> withdrawal(2 * BIDS + line, 1)));
+        assertThat(Collections.frequency(more, "busy")).isEqualTo(BIDS);
+        assertThat(send(bench, lines().map(line -> withdrawal(line, 2))))
+                .hasSize(BIDS)
+                .containsOnly("receipt");
     }
 
     @Test
     void atItsLimitOfEntriesAnAccountCanLowerAPriceAndWithdraw() {
-        Bench bench = new Bench();
-        Book book = new Book(1);
-        Allotment allotment =
-                new Allotment(bench.self, bench.auction::bidders, book, _ -> 0, book::heldCents, new Rooms(), 1);
-        Entries bid = bid(2);
-        assertThat(admit(allotment, bid)).isEmpty();
+        assertThat(admit(bidOn(1, 1, 2))).isEmpty();
+        countEntriesUpTo(Limits.ENTRIES_PER_ACCOUNT);
+
+        assertThat(admit(bidOn(2, 1, 1))).contains(Reason.TOO_MANY_BIDS);
+        assertThat(admit(withdrawal(2, 2))).isEmpty();
+        assertThat(admit(bidOn(1, 2, 1))).isEmpty();
+        assertThat(admit(withdrawal(1, 3))).isEmpty();
+        assertThat(admit(bidOn(1, 4, 1))).contains(Reason.TOO_MANY_BIDS);
+    }
+
+    @Test
+    void atTwiceItsLimitItCanOnlyWithdrawWhatStands() {
+        assertThat(admit(bidOn(1, 1, 2))).isEmpty();
+        countEntriesUpTo(2 * Limits.ENTRIES_PER_ACCOUNT);
+
+        assertThat(admit(withdrawal(2, 2))).contains(Reason.TOO_MANY_BIDS);
+        assertThat(admit(bidOn(1, 2, 1))).contains(Reason.TOO_MANY_BIDS);
+        assertThat(admit(withdrawal(1, 3))).isEmpty();
+    }
+
+    @Test
+    void theKeyThatReplacesARevokedOneHasALimitOfItsOwn() {
+        countEntriesUpTo(2 * Limits.ENTRIES_PER_ACCOUNT);
+        large.log(new Instruction.Revoke("a", Batches.NEW_KEY.key().verifyingKey()));
+        assertThat(admit(bid(Batches.NEW_KEY, 0, 1))).isEmpty();
+    }
+
+    private void countEntriesUpTo(int count) {
         Entries free = bid(0);
         Random random = new Random(1);
-        while (book.entryCount(0) < Limits.ENTRIES_PER_ACCOUNT) {
-            book.count(new Digest(random.nextLong(), 0, 0, 0), 0, free, 0);
+        while (book.entryCount(free.key(0)) < count) {
+            book.count(new Digest(random.nextLong(), 0, 0, 0), free, 0);
         }
-
-        Change first = Change.first(slot(bid));
-        assertThat(admit(allotment, bid(1))).contains(Reason.TOO_MANY_BIDS);
-        assertThat(admit(allotment, replacement(first, 1))).isEmpty();
-        assertThat(admit(allotment, SEALER.withdrawal(ACCOUNT, 0, first.next())))
-                .isEmpty();
-        assertThat(admit(allotment, replacement(first.next().next(), 1))).contains(Reason.TOO_MANY_BIDS);
     }
 
-    private static Optional<Reason> admit(Allotment allotment, Entries entry) {
-        return admit(allotment, entry, 100_000);
+    private Optional<Reason> admit(Entries entry) {
+        return admit(entry, 100_000);
     }
 
-    private static Optional<Reason> admit(Allotment allotment, Entries entry, int free) {
-        EntryQueue.Arrival arrival = new EntryQueue.Arrival(
-                entry, entry.leaf(0), new Suspects.Source(1, 0, false), new Request(1, 1, _ -> {}).seat(0), 0, false);
-        return allotment.admit(new EntryQueue.Sound(arrival, slot(entry), false), 0, free);
+    private Optional<Reason> admit(Entries entry, int free) {
+        return allotment.admit(0, entry, slot(entry), 0, free);
     }
 
-    private static Bench small() {
+    private static Stream<Integer> lines() {
+        return IntStream.rangeClosed(1, BIDS).boxed();
+    }
+
+    static Bench small() {
         ManualHost host = new ManualHost();
         host.heapBytes = 8 << 20;
         return new Bench(host, 1);
     }
 
-    private static void useUpTheRoom(Bench bench) {
+    static void useUpTheRoom(Bench bench) {
         while (send(bench, bids(ACCOUNT, 200)).contains("receipt")) {}
     }
 
@@ -120,7 +156,7 @@ class ChangesTest {
         return send(bench, Entries.concat(entries.toList()));
     }
 
-    private static List<String> send(Bench bench, Entries entries) {
+    static List<String> send(Bench bench, Entries entries) {
         Reply reply = bench.send(1, entries);
         bench.runWithPeers(300);
         return reply.words();

@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.legacy.OldDeposits;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.tally.Standings;
 import gavel.wire.Digest;
@@ -21,7 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChosenKeysTest {
     /** A hash map searches a bin of equal hash codes as a tree only if its keys have an order of their own. */
     @ParameterizedTest
-    @ValueSource(classes = {Book.class, Standings.class, VoteCollector.class, Suspects.class})
+    @ValueSource(
+            classes = {Book.class, Rooms.class, OldDeposits.class, Standings.class, VoteCollector.class, Suspects.class
+            })
     void everyMapHasKeysThatAreOrdered(Class<?> holder) {
         List<Class<?>> keys = Arrays.stream(holder.getNestMembers())
                 .flatMap(member -> Arrays.stream(member.getDeclaredFields()))

@@ -4,18 +4,19 @@ import static gavel.core.lane.Batches.ACCOUNT;
 import static gavel.core.lane.Batches.AUCTION;
 import static gavel.core.lane.Batches.FUNDS;
 import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.SEALER;
 import static gavel.core.lane.Batches.after;
+import static gavel.core.lane.Batches.all;
 import static gavel.core.lane.Batches.bid;
+import static gavel.core.lane.Batches.bidOn;
 import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.replacement;
 import static gavel.core.lane.Batches.slot;
 import static gavel.core.lane.Batches.times;
+import static gavel.core.lane.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.message.LaneMessage;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.LaneId;
 import java.util.List;
@@ -26,63 +27,61 @@ class DepositsTest {
 
     @Test
     void depositsInOtherLanesCountAndAReplacementFreesItsOwn() {
-        Entries elsewhere = bid(FUNDS);
-        bench.makeFirm(first(elsewhere), 5);
-        assertThat(bench.submit(bid(1)).words()).containsExactly("insufficient_funds");
-        bench.submit(replacement(Change.first(slot(elsewhere)), 600));
+        bench.makeFirm(first(bidOn(1, 1, FUNDS)), 5);
+        assertThat(bench.submit(bidOn(2, 1, 1)).words()).containsExactly("insufficient_funds");
+        bench.submit(bidOn(1, 2, 600));
+        assertThat(bench.heldCents(0)).isEqualTo(600);
+    }
+
+    @Test
+    void aPlainBidIsOnTheLineThatItsSlotBeginsWith() {
+        Entries bid = bid(FUNDS);
+        bench.submit(bid);
+        bench.submit(bidOn(ACCOUNT, Line.startOf(slot(bid)), 0, 600));
         assertThat(bench.heldCents(0)).isEqualTo(600);
     }
 
     @Test
     void eachRevisionUsesTheDepositOfTheOneBeforeAndALateOneHoldsNothing() {
-        Entries bid = bid(FUNDS);
-        Change first = Change.first(slot(bid));
-        Change third = first.next().next();
-        bench.submit(bid);
-        bench.submit(replacement(first, FUNDS - 1));
-        bench.submit(replacement(third, FUNDS - 10));
+        bench.submit(bidOn(1, 1, FUNDS));
+        bench.submit(bidOn(1, 2, FUNDS - 1));
+        bench.submit(bidOn(1, 4, FUNDS - 10));
         assertThat(bench.heldCents(0)).isEqualTo(FUNDS - 10);
-        bench.submit(replacement(first.next(), 5));
+        bench.submit(bidOn(1, 3, 2 * FUNDS));
         assertThat(bench.heldCents(0)).isEqualTo(FUNDS - 10);
-        bench.submit(SEALER.withdrawal(ACCOUNT, 0, third.next()));
+        bench.submit(withdrawal(1, 5));
         assertThat(bench.heldCents(0)).isZero();
         assertThat(bench.ownEntries().count()).isEqualTo(5);
     }
 
     @Test
-    void changesWithOneRevisionHoldTheLargestDepositUntilAHigherOneComes() {
-        Entries bid = bid(600);
-        Change first = Change.first(slot(bid));
-        bench.submit(bid);
-        bench.submit(replacement(first, 700));
-        bench.submit(replacement(first, FUNDS));
-        bench.submit(replacement(first, 800));
-        assertThat(bench.ownEntries().count()).isEqualTo(4);
-        assertThat(bench.heldCents(0)).isEqualTo(FUNDS);
-        bench.submit(SEALER.withdrawal(ACCOUNT, 0, first.next()));
+    void aWithdrawalOfALineWithNoBidIsTakenAndAHeldBidThenHoldsNothing() {
+        bench.submit(withdrawal(1, 2));
+        assertThat(bench.ownEntries().count()).isOne();
+        bench.makeFirm(first(bidOn(1, 1, FUNDS)), 5);
         assertThat(bench.heldCents(0)).isZero();
     }
 
     @Test
-    void anOverdrawnAccountCanStillChangeAPriceButNotRaiseADeposit() {
-        Entries bid = bid(600);
-        bench.makeFirm(first(Entries.concat(List.of(bid, bid(600)))), 5);
-        Change first = Change.first(slot(bid));
-        assertThat(bench.submit(replacement(first, 601)).words()).containsExactly("insufficient_funds");
-        bench.submit(replacement(first, 600));
-        assertThat(bench.ownEntries().count()).isOne();
+    void anOverdrawnAccountCanStillChangeAPriceOrWithdrawButNotRaiseADeposit() {
+        bench.makeFirm(first(all(bidOn(1, 1, 600), bidOn(2, 1, 600), bidOn(3, 1, 600))), 5);
+        assertThat(bench.submit(bidOn(1, 2, 601)).words()).containsExactly("insufficient_funds");
+        Entries taken = all(bidOn(1, 2, 600), bidOn(2, 2, 599), withdrawal(3, 2));
+        Reply reply = bench.send(1, taken);
+        bench.runWithPeers(300);
+        assertThat(reply.words()).containsExactly("receipt", "receipt", "receipt");
+        assertThat(bench.heldCents(0)).isEqualTo(1_199);
     }
 
     @Test
     void aReplacementInAStalledTipHoldsOnlyWhatItAdds() {
-        Entries bid = bid(7);
-        Change first = Change.first(slot(bid));
-        Batch two = after(first(bid), replacement(first, 9));
-        bench.propose(first(bid), two);
+        Batch one = first(bidOn(1, 1, 7));
+        Batch two = after(one, bidOn(1, 2, 9));
+        bench.propose(one, two);
         bench.certify(two, 6);
         bench.run(2_500);
         assertThat(bench.heldCents(0)).isEqualTo(9);
-        bench.submit(replacement(first.next(), 3));
+        bench.submit(bidOn(1, 3, 3));
         assertThat(bench.heldCents(0)).isEqualTo(3);
     }
 
@@ -128,8 +127,8 @@ class DepositsTest {
     }
 
     private Batch stallOnAWithdrawal() {
-        Entries bid = bid(7);
-        Batch two = after(first(bid), SEALER.withdrawal(ACCOUNT, 0, Change.first(slot(bid))));
+        Entries bid = bidOn(1, 1, 7);
+        Batch two = after(first(bid), withdrawal(1, 2));
         bench.propose(first(bid), two);
         bench.certify(two, 6);
         bench.run(2_500);

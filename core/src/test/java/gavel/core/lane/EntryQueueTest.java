@@ -19,6 +19,7 @@ class EntryQueueTest {
         queue.add(new EntryQueue.Arrival(
                 entry,
                 entry.leaf(0),
+                Batches.slot(entry),
                 new Suspects.Source(1, 0, false),
                 new Request(1, 1, reply.answers::add).seat(0),
                 bench.host.monotonicNs(),

@@ -30,7 +30,6 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Tip;
 import gavel.wire.Digest;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -158,7 +157,7 @@ class VotesTest {
     void refusesEntriesThatAreNotTheHeadersOrNameNoLot() {
         assertThat(bench.propose(new Batch(one.header(), bid(2), one.signature())))
                 .isEmpty();
-        assertThat(bench.propose(first(bid(ACCOUNT, 1, 1, Optional.empty())))).isEmpty();
+        assertThat(bench.propose(first(bid(ACCOUNT, 1, 1)))).isEmpty();
     }
 
     @Test

@@ -12,8 +12,9 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Amounts;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
@@ -79,7 +80,7 @@ final class Day {
         add(BUSY, bids(id, busy), busy);
         long none = Amounts.UNOPENABLE;
         add(FLAWED, flawed(), 7, none, none, none, none, 9);
-        add(new LaneId(3, 2), new Sealer(cluster, id).withdrawal(bidder, 0, Change.first(id)), none);
+        add(new LaneId(3, 2), withdrawal(), none);
         add(new LaneId(3, 3), Entries.NONE);
     }
 
@@ -104,8 +105,14 @@ final class Day {
                 new Entries(badSignature),
                 sealer.sign(badProof, List.of(bidder)),
                 sealer.sign(bids(Digest.ZERO, 3).bytes(), List.of(bidder)),
-                sealer.withdrawal(bidder, 0, Change.first(id)),
+                withdrawal(),
                 bids(id, 9)));
+    }
+
+    private Entries withdrawal() {
+        Sealer.Value value =
+                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, new Revision(Revision.LEAST), Entries.NO_MARK);
+        return new Sealer(cluster, id).seal(List.of(value), random);
     }
 
     private Entries bids(Digest auction, long... cents) {

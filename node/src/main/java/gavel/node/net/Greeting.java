@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Greeting extends ByteToMessageDecoder {
     /** Changes when an older release could not understand this one's messages. */
-    public static final int PROTOCOL_VERSION = 4;
+    public static final int PROTOCOL_VERSION = 5;
 
     /** Long, because a whole cluster may be starting on one small machine. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);

@@ -28,11 +28,11 @@ public record DataFolder(Path path) {
     private static final byte[] OWNER_KEY = "owner".getBytes(StandardCharsets.US_ASCII);
 
     /** Its version is that of the whole store. It is JSON, so that any release can read enough to refuse it. */
-    private static final FileFormat<Owner> OWNER = new FileFormat<>("store", 3, Owner.class, false);
+    private static final FileFormat<Owner> OWNER = new FileFormat<>("store", 4, Owner.class, false);
 
     /**
      * Opening raises an earlier version, which keeps its release out: one of version 1 would ignore our write-ahead log, and
-     * one of version 2 could not read the blocks and snapshots that follow.
+     * the others could not read the blocks and snapshots that follow, and would vote in the auctions that they left open.
      */
     private static final int FIRST_VERSION = 1;
 

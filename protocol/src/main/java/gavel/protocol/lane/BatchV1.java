@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * A batch of stored format version 1, which is read and never made. It carries the certificate of the batch below, and
- * so records that one's stamp.
+ * so records that one's stamp. It is not in {@code legacy} only because a sealed type's members must share its package.
  */
 @Tag(1)
 public record BatchV1(ReceiptHeader signed, Optional<CertifiedHeader> previous, Entries entries, Signature signature)
@@ -47,6 +47,11 @@ public record BatchV1(ReceiptHeader signed, Optional<CertifiedHeader> previous, 
     @Override
     public Promise promise() {
         return new Promise.V1(signed, signature);
+    }
+
+    @Override
+    public CertificateBundle carried() {
+        return new CertificateBundle(List.of(), List.of(), previous.stream().toList());
     }
 
     @Override

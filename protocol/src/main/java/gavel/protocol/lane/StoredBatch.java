@@ -14,6 +14,11 @@ public sealed interface StoredBatch permits Batch, BatchV1 {
 
     Promise promise();
 
+    /** The certificates inside it, which its digest does not vouch for. Only a {@link BatchV1} has any. */
+    default CertificateBundle carried() {
+        return CertificateBundle.EMPTY;
+    }
+
     /** Whether the digest vouches for all the rest, given the root of the entries. It checks no signature. */
     boolean matchesHeader(Cluster cluster, Digest root);
 }

@@ -108,6 +108,11 @@ public sealed interface Command
         public boolean verify(Cluster cluster) {
             return proof.verify(cluster);
         }
+
+        @Override
+        public boolean isRetired() {
+            return true;
+        }
     }
 
     /** Fixes one validator's blind for an auction. */
