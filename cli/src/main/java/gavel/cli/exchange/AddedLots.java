@@ -20,7 +20,9 @@ final class AddedLots {
             return Optional.empty();
         }
         OptionalInt leastEntries = Probe.shard(client.cluster(), 0).stream()
-                .flatMap(probe -> probe instanceof Probe.Answered it ? it.health().capacity().stream() : Stream.empty())
+                .flatMap(probe -> probe instanceof Probe.Answered it
+                        ? Stream.of(it.health().capacity())
+                        : Stream.empty())
                 .mapToInt(Capacity::entries)
                 .min();
         boolean isAlone = all.stream()

@@ -229,7 +229,7 @@ final class Ready extends ClusterAction {
                 state,
                 said.hears(),
                 said.clockAheadMs(),
-                process.health().flatMap(Health::capacity));
+                process.health().map(Health::capacity));
     }
 
     /** How many processes pass, in the shard that has fewest. */

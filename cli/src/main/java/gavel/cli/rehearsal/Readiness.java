@@ -48,7 +48,7 @@ final class Readiness implements BooleanSupplier {
                 all.add(health.get());
             }
             List<Health> out = all.stream()
-                    .filter(health -> health.sealedEarly().isPresent() || health.lacksMemory())
+                    .filter(health -> health.sealedEarly().isPresent() || health.outgrown())
                     .toList();
             if (all.stream()
                     .anyMatch(health -> health.voting() < Math.min(cluster.quorum(), all.size() - out.size()))) {

@@ -8,7 +8,6 @@ import gavel.rehearsal.cluster.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,7 @@ class ReadinessTest {
     void aStalledDiskARefillAndAProcessThatHearsNobodyAreNotCounted() throws Exception {
         start(1);
         admin.stall(config("b", 0), true);
-        admin.await(config("b", 0), Health::waitsForDisk);
+        admin.await(config("b", 0), Health::diskStalled);
         admin.await(config("a", 0), health -> health.voting() == 2);
         assertThat(admin.ok(READY)).contains("waiting for its disk", "2 of 3 validators are ready");
         assertThat(doctor("a", 0)).contains("stopping this one leaves no quorum");
@@ -74,13 +73,13 @@ class ReadinessTest {
         start(2);
         MEMBERS.forEach(name -> admin.deafen(config(name, 1), (from, _) -> from.shard() == 0));
         for (String name : MEMBERS) {
-            admin.await(config(name, 1), health -> health.unreachedShards().equals(Optional.of(List.of(0))));
+            admin.await(config(name, 1), health -> health.unreachedShards().equals(List.of(0)));
         }
         admin.refused(READY, 3, "cut off from shard 0");
         assertThat(doctor("a", 1)).containsPattern("fail +peers +no process of this shard reaches shard 0");
 
         admin.deafen(config("b", 1), (_, _) -> false);
-        admin.await(config("b", 1), health -> health.unreachedShards().equals(Optional.of(List.of())));
+        admin.await(config("b", 1), health -> health.unreachedShards().isEmpty());
         assertThat(admin.ok(READY)).contains("3 of 3 validators are ready");
     }
 

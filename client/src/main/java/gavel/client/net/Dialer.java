@@ -149,7 +149,7 @@ public final class Dialer implements AutoCloseable {
             if (!PinnedTrust.pin(key).equals(member.tlsPin())) {
                 exceptionCaught(context, new SSLPeerUnverifiedException("another validator answered at this address"));
             } else if (!Frames.PROTOCOL.equals(handler.applicationProtocol())) {
-                exceptionCaught(context, new ProtocolException("it runs an older release than this client"));
+                exceptionCaught(context, new ProtocolException("it does not speak " + Frames.PROTOCOL));
             } else {
                 done.complete(context.channel());
             }

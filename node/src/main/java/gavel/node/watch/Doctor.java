@@ -71,7 +71,8 @@ public final class Doctor {
         List<Probe> others = all.stream().filter(probe -> !probe.equals(own)).toList();
         doctor.checkMachine();
         doctor.checkProcess(own);
-        answered(List.of(own)).forEach(process -> process.health().capacity().ifPresent(doctor::checkHeap));
+        answered(List.of(own))
+                .forEach(process -> doctor.checkHeap(process.health().capacity()));
         answered(List.of(own)).forEach(process -> doctor.checkWarmth(process.health()));
         Jvm.whyNoVectors().ifPresent(cause -> doctor.find("java", Level.FAIL, "%s", cause));
         doctor.checkPeers(own, others);
@@ -216,9 +217,9 @@ public final class Doctor {
                     Level.FAIL,
                     "it %s",
                     Health.explainEarlySeal(health.sealedEarly().get()));
-        } else if (health.lacksMemory()) {
+        } else if (health.outgrown()) {
             find("process", Level.FAIL, "it %s", Health.OUTGROWN);
-        } else if (health.waitsForDisk()) {
+        } else if (health.diskStalled()) {
             find("process", Level.FAIL, "it %s", Health.STALLED);
         } else if (health.voting() < health.quorum()) {
             find(
@@ -235,15 +236,13 @@ public final class Doctor {
     }
 
     private void checkWarmth(Health health) {
-        health.warmth().ifPresent(warmth -> {
-            Level level = switch (warmth) {
-                case WARM -> Level.OK;
-                case UNDER_WAY -> Level.WARN;
-                case SKIPPED -> isTrial(health) ? Level.WARN : Level.FAIL;
-                case PUT_OFF, FAILED -> Level.FAIL;
-            };
-            find("warm-up", level, "%s", warmth.explanation());
-        });
+        Level level = switch (health.warmth()) {
+            case WARM -> Level.OK;
+            case UNDER_WAY -> Level.WARN;
+            case SKIPPED -> isTrial(health) ? Level.WARN : Level.FAIL;
+            case PUT_OFF, FAILED -> Level.FAIL;
+        };
+        find("warm-up", level, "%s", health.warmth().explanation());
     }
 
     /** A cluster on one machine, with heaps too small to warm up, will never meet a rush. */
@@ -252,10 +251,7 @@ public final class Doctor {
                 .map(member -> member.endpoints().getFirst().host())
                 .distinct()
                 .count();
-        return hosts == 1
-                && health.capacity()
-                        .filter(capacity -> capacity.entries() < Limits.entriesIn(Warmth.LEAST_HEAP_BYTES))
-                        .isPresent();
+        return hosts == 1 && health.capacity().entries() < Limits.entriesIn(Warmth.LEAST_HEAP_BYTES);
     }
 
     private void checkPeers(Probe own, List<Probe> others) {
@@ -264,8 +260,8 @@ public final class Doctor {
                 others.stream().filter(Probe.Silent.class::isInstance).toList();
         boolean down = answered(List.of(own))
                 .anyMatch(process -> process.health().sealedEarly().isPresent()
-                        || process.health().lacksMemory()
-                        || process.health().waitsForDisk());
+                        || process.health().outgrown()
+                        || process.health().diskStalled());
         boolean enough = voting + (down ? 0 : 1) >= cluster.quorum();
         boolean leavesQuorum = hearEachOther(answered(others)
                 .map(Probe.Answered::health)

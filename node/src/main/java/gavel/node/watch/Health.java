@@ -20,12 +20,9 @@ import java.util.stream.IntStream;
  * @param active whether it has finished recovery
  * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
- * @param outgrown whether its peers have taken more entries than its heap holds. It is absent only from the answer
- *     of an earlier release
- * @param diskStalled whether a write has waited for too long. The same
- * @param unreachedShards those that its shard's cut and tally go to, and in which it does not reach its validator's process. The same
- * @param warmth the same
- * @param capacity the same
+ * @param outgrown whether its peers have taken more entries than its heap holds
+ * @param diskStalled whether a write has waited for too long
+ * @param unreachedShards those that its shard's cut and tally go to, and in which it does not reach its validator's process
  * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early
  * @param clockAheadMs how far its clock is ahead of the median of those that it hears
  */
@@ -38,11 +35,11 @@ public record Health(
         boolean active,
         boolean refilling,
         Optional<String> sealedEarly,
-        Optional<Boolean> outgrown,
-        Optional<Boolean> diskStalled,
-        Optional<List<Integer>> unreachedShards,
-        Optional<Warmth> warmth,
-        Optional<Capacity> capacity,
+        boolean outgrown,
+        boolean diskStalled,
+        List<Integer> unreachedShards,
+        Warmth warmth,
+        Capacity capacity,
         int voting,
         int quorum,
         long logHeight,
@@ -84,11 +81,11 @@ public record Health(
                 self.active(),
                 validator.refilling(),
                 validator.sealedEarly(self.validator()).map(Listing::name),
-                Optional.of(validator.outgrown()),
-                Optional.of(self.store().isStalled()),
-                Optional.of(uplinks.unreachedShards()),
-                Optional.of(warmth),
-                Optional.of(Capacity.ofThisProcess()),
+                validator.outgrown(),
+                self.store().isStalled(),
+                uplinks.unreachedShards(),
+                warmth,
+                Capacity.ofThisProcess(),
                 voting.size(),
                 self.cluster().quorum(),
                 validator.log().ledger().height(),
@@ -98,7 +95,7 @@ public record Health(
 
     /** Whether it can give receipts now, and another process may safely be restarted as far as this one goes. */
     public boolean ready() {
-        return active && !refilling && sealedEarly.isEmpty() && !lacksMemory() && !waitsForDisk() && voting >= quorum;
+        return active && !refilling && sealedEarly.isEmpty() && !outgrown && !diskStalled && voting >= quorum;
     }
 
     /** "ready", or in a few words the first reason why it is not. */
@@ -107,9 +104,9 @@ public record Health(
             return "recovering";
         } else if (sealedEarly.isPresent()) {
             return "sealed early";
-        } else if (lacksMemory()) {
+        } else if (outgrown) {
             return SHORT_OF_MEMORY;
-        } else if (waitsForDisk()) {
+        } else if (diskStalled) {
             return "waiting for its disk";
         } else if (voting < quorum) {
             return "without a quorum";
@@ -122,21 +119,11 @@ public record Health(
                 .formatted(auction);
     }
 
-    public boolean lacksMemory() {
-        return outgrown.orElse(false);
-    }
-
-    public boolean waitsForDisk() {
-        return diskStalled.orElse(false);
-    }
-
     /** A shard that none of these processes of one shard reaches. One that does passes everything on for the rest. */
     public static Optional<Integer> unreachedByAll(List<Health> shard) {
         return shard.stream()
-                .flatMap(health -> health.unreachedShards.orElse(List.of()).stream())
-                .filter(above -> shard.stream()
-                        .allMatch(health ->
-                                health.unreachedShards.orElse(List.of()).contains(above)))
+                .flatMap(health -> health.unreachedShards.stream())
+                .filter(above -> shard.stream().allMatch(health -> health.unreachedShards.contains(above)))
                 .findFirst();
     }
 

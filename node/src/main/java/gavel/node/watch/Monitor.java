@@ -129,12 +129,12 @@ public final class Monitor {
         if (now.sealedEarly().isPresent() && !now.sealedEarly().equals(before.sealedEarly())) {
             log.warn("it {}", Health.explainEarlySeal(now.sealedEarly().get()));
         }
-        if (now.lacksMemory() && !before.lacksMemory()) {
+        if (now.outgrown() && !before.outgrown()) {
             log.warn("it {}", Health.OUTGROWN);
         }
-        if (now.waitsForDisk() && !before.waitsForDisk()) {
+        if (now.diskStalled() && !before.diskStalled()) {
             log.warn("it {}", Health.STALLED);
-        } else if (before.waitsForDisk() && !now.waitsForDisk()) {
+        } else if (before.diskStalled() && !now.diskStalled()) {
             log.info("the disk answers again");
         }
         if (before.refilling() && !now.refilling()) {

@@ -71,7 +71,7 @@ public sealed interface Probe {
 
     /** Whether the process says that its warm-up is under way. A silent one does not. */
     static boolean isWarming(Cluster cluster, Peer peer) {
-        return health(cluster, peer).flatMap(Health::warmth).equals(Optional.of(Warmth.UNDER_WAY));
+        return health(cluster, peer).map(Health::warmth).equals(Optional.of(Warmth.UNDER_WAY));
     }
 
     /** Its word alone, with no look at its clock. */

@@ -210,13 +210,13 @@ class StoreTest {
         try (Database database = data.open(cluster, SELF)) {
             byte[] key = "owner".getBytes(US_ASCII);
             String owner = new String(database.get(key).orElseThrow(), US_ASCII);
-            assertThat(owner).containsPattern("\"version\" ?: 3");
-            byte[] later = owner.replaceFirst("(\"version\" ?:) 3", "$1 4").getBytes(US_ASCII);
+            assertThat(owner).containsPattern("\"version\" ?: 4");
+            byte[] later = owner.replaceFirst("(\"version\" ?:) 4", "$1 5").getBytes(US_ASCII);
             database.write(List.of(new Database.Put(key, later)), true);
             database.flush();
         }
         byte[] log = Files.readAllBytes(file(WriteLog.FILE));
-        assertThatThrownBy(this::open).hasMessageContaining("has format version 4");
+        assertThatThrownBy(this::open).hasMessageContaining("has format version 5");
         assertThat(file(WriteLog.FILE)).hasBinaryContent(log);
     }
 

@@ -13,7 +13,6 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -79,9 +78,7 @@ class WarmUpTest {
                 practises.complete(true);
                 return host;
             });
-            await(
-                    "it has decided",
-                    () -> practises.isDone() || first.health().warmth().equals(Optional.of(Warmth.PUT_OFF)));
+            await("it has decided", () -> practises.isDone() || first.health().warmth() == Warmth.PUT_OFF);
             assertThat(practises).isNotDone();
         }
     }
@@ -106,7 +103,7 @@ class WarmUpTest {
                     .join();
 
             await("the warm-up stops", () -> !Probe.isWarming(real.cluster(), FIRST));
-            assertThat(real.nodes().getFirst().health().warmth()).hasValue(Warmth.PUT_OFF);
+            assertThat(real.nodes().getFirst().health().warmth()).isEqualTo(Warmth.PUT_OFF);
             // One that had finished would have ended its thread.
             await(
                     "it waits to try again",

@@ -3,7 +3,7 @@ package gavel.protocol.ledger;
 import gavel.protocol.Cluster;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
-import gavel.protocol.close.CutProofV1;
+import gavel.protocol.legacy.CutProofV1;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.ProvedBlind;
 import gavel.protocol.quorum.Certificate;
