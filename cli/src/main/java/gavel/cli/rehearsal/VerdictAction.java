@@ -1,5 +1,6 @@
 package gavel.cli.rehearsal;
 
+import gavel.rehearsal.check.ReadWaits;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.rehearsal.check.Verdict;
@@ -28,7 +29,9 @@ abstract class VerdictAction extends Action {
             figure(out, "Others' rush wait", verdict.othersRushWaitMs(), "ms");
             figure(out, "Noisy account's longest wait", verdict.noisyLongestWaitMs(), "ms");
             figure(out, "Generator lateness, 99.9%", verdict.generatorLateness().p999Ms(), "ms");
-            verdict.breaches().examples().forEach(out::println);
+            reads(out, "Reads before", verdict.readsBefore());
+ reads(out, "Reads after", verdict.readsAfter());
+ verdict.breaches().examples().forEach(out::println);
             out.println(
                     verdict.passed()
                             ? "Every promise held."
@@ -36,6 +39,15 @@ abstract class VerdictAction extends Action {
                                     + verdict.breaches().counts().toString().toLowerCase(Locale.ROOT));
         });
         return verdict.passed() ? Exit.OK : Exit.FAILED;
+    }
+
+    private static void reads(PrintWriter out, String name, ReadWaits.@Nullable Figures reads) {
+        if (reads != null) {
+            figure(out, name + " a bid", reads.waits().count(), "");
+            figure(out, "  with no quorum", reads.tooFew(), "");
+            figure(out, "  median wait", reads.waits().p50Ms(), "ms");
+            figure(out, "  rush wait", reads.rushWaitMs(), "ms");
+        }
     }
 
     private static void figure(PrintWriter out, String name, @Nullable Number value, String unit) {

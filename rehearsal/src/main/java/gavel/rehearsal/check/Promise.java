@@ -4,7 +4,8 @@ package gavel.rehearsal.check;
 public enum Promise {
     /** The record has one line for every row, account and lot that it should have. */
     COMPLETE,
-    /** An acknowledged bid is revealed exactly once, as it was sent, and nothing else is but bids that were sent. */
+    /** An acknowledged bid is revealed exactly once, as it was sent, and nothing else is but bids that were sent. A
+     * quorum shows it to its account from its receipt on. */
     SAVED,
     /** A refused bid does not count, and an acknowledged one is not a forgery. */
     REFUSED,

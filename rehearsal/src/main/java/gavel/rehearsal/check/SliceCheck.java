@@ -1,5 +1,6 @@
 package gavel.rehearsal.check;
 
+import gavel.rehearsal.record.ReadRow;
 import gavel.rehearsal.check.Findings.Contender;
 import gavel.rehearsal.files.Words;
 import gavel.rehearsal.record.BalanceRow;
@@ -76,6 +77,9 @@ public final class SliceCheck {
         } else {
             breaches.add(Promise.COMPLETE, "the history", "does not have one line for each workload row, in order");
         }
+        record.reads().stream()
+                .filter(read -> read.answer() == ReadRow.Answer.QUORUM && read.missing() > 0)
+                .forEach(read -> breaches.add(Promise.SAVED, "a read at row " + read.row(), "left out rows that had receipts:", read.missing()));
         Map<String, Long> counts = new TreeMap<>(Map.of("bids", (long) rows.size()));
         record.history().forEach(row -> counts.merge(Words.of(row.answer()), 1L, Long::sum));
         record.revealed().forEach(row -> counts.merge(Words.of(row.status()), 1L, Long::sum));
@@ -87,8 +91,7 @@ public final class SliceCheck {
                 results.soldLots(),
                 List.copyOf(contenders.values()),
                 results.served(),
-                counts,
-                waits);
+                counts, waits, ReadWaits.of(record.reads(), ReadRow.When.BEFORE), ReadWaits.of(record.reads(), ReadRow.When.AFTER));
     }
 
     /** Pairs each revealed row with the row that was sent. */

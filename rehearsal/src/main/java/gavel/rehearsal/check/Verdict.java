@@ -41,7 +41,7 @@ public record Verdict(
         @Nullable Double noisyLongestWaitMs,
         Map<String, Long> counts,
         Percentiles waits,
-        Percentiles generatorLateness,
+        Percentiles generatorLateness, ReadWaits.@Nullable Figures readsBefore, ReadWaits.@Nullable Figures readsAfter,
         List<ProcessUsage> processes,
         Map<Integer, Percentiles> waitsBySecond) {
     public static final int VERSION = 1;
@@ -81,8 +81,7 @@ public record Verdict(
                 .sorted(Comparator.comparingInt(ProcessUsage::validator).thenComparingInt(ProcessUsage::shard))
                 .toList();
         long bids = counts.getOrDefault("bids", 0L);
-        Map<Integer, Percentiles> bySecond = new TreeMap<>();
-        waits.bySecond().forEach((second, spread) -> bySecond.put(second, spread.percentiles()));
+        
         return new Verdict(
                 VERSION,
                 breaches.counts().isEmpty(),
@@ -105,12 +104,10 @@ public record Verdict(
                 Waits.rushWaitMs(waits.othersBySecond()),
                 waits.noisyLongestUs() == 0 ? null : waits.noisyLongestUs() / 1e3,
                 counts,
-                waits.bySecond().values().stream()
-                        .reduce(Spread.NONE, Spread::plus)
-                        .percentiles(),
-                waits.lateness().percentiles(),
-                processes,
-                bySecond);
+                Waits.overall(waits.bySecond()), waits.lateness().percentiles(),
+ slices.stream().map(Findings::readsBefore).reduce(ReadWaits.NONE, ReadWaits::plus).figures(),
+ slices.stream().map(Findings::readsAfter).reduce(ReadWaits.NONE, ReadWaits::plus).figures(),
+ processes, Waits.percentiles(waits.bySecond()));
     }
 
     private static void checkWinners(List<Findings> slices, Breaches breaches) {

@@ -151,13 +151,23 @@ public record Waits(
         return safeMs;
     }
 
-    private static Map<Integer, Spread> spreads(Map<Integer, Histogram> histograms) {
+    static Spread.Percentiles overall(Map<Integer, Spread> bySecond) {
+        return bySecond.values().stream().reduce(Spread.NONE, Spread::plus).percentiles();
+    }
+
+    static Map<Integer, Spread.Percentiles> percentiles(Map<Integer, Spread> bySecond) {
+        Map<Integer, Spread.Percentiles> percentiles = new TreeMap<>();
+        bySecond.forEach((second, spread) -> percentiles.put(second, spread.percentiles()));
+        return percentiles;
+    }
+
+    static Map<Integer, Spread> spreads(Map<Integer, Histogram> histograms) {
         Map<Integer, Spread> spreads = new TreeMap<>();
         histograms.forEach((second, histogram) -> spreads.put(second, Spread.of(histogram)));
         return spreads;
     }
 
-    private static <T> Map<Integer, T> merge(Map<Integer, T> one, Map<Integer, T> other, BinaryOperator<T> plus) {
+    static <T> Map<Integer, T> merge(Map<Integer, T> one, Map<Integer, T> other, BinaryOperator<T> plus) {
         Map<Integer, T> sum = new TreeMap<>(one);
         other.forEach((key, value) -> sum.merge(key, value, plus));
         return sum;

@@ -1,5 +1,7 @@
 package gavel.rehearsal.load;
 
+import java.util.Objects;
+import gavel.rehearsal.record.ReadRow;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import gavel.client.Bidding;
 import gavel.client.Client;
@@ -130,6 +132,7 @@ public final class LoadHost implements AutoCloseable {
         SealedRows sealed = new SealedRows(
                 new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources());
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
+        Reads reads = new Reads(slice(), traders, network, account -> Objects.requireNonNull(clientOfAccount.get(account)), observer.client().reader().auction(auction.toString()), clock);
         try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
             // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
@@ -138,10 +141,11 @@ public final class LoadHost implements AutoCloseable {
                 collectAt(clock, -COLLECT_BEFORE_CLOSE_MS);
             }
             greedy.ifPresent(accounts -> accounts.start(listing, clock));
-            replay.run(day.endsMs());
+            replay.run(day.endsMs(), reads);
             List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
             Optional<CertifiedResult> result = watch.result();
-            List<HistoryRow> history = replay.history();
+            List<ReadRow> readRows = reads.finish();
+ List<HistoryRow> history = replay.history();
             Aftermath after = new Aftermath(observer.client().reader(), slice(), traders, clock);
             List<HistoryRow> answers =
                     result.map(known -> after.finalAnswers(history, known)).orElse(history);
@@ -151,7 +155,7 @@ public final class LoadHost implements AutoCloseable {
             // Balances come a page to a round trip, which leaves the processor to the revealed set.
             FutureTask<List<BalanceRow>> balances = new FutureTask<>(() -> after.balances(exchange, result));
             Thread.startVirtualThread(balances);
-            return new DayRecord(answers, result.map(after::revealed).orElse(List.of()), results, balances.get());
+            return new DayRecord(answers, result.map(after::revealed).orElse(List.of()), results, balances.get(), readRows);
         }
     }
 

@@ -34,6 +34,11 @@ final class Replay {
         }
     }
 
+    /** Hears of the rows that one account sends in one instant, on the replay's thread. */
+    interface Listener {
+        void sent(BidRow first, List<Digest> slots, List<CompletableFuture<Fate>> fates);
+    }
+
     private final List<BidRow> bids;
     private final SealedRows sealed;
     private final IntFunction<Bidding> biddingOfAccount;
@@ -60,11 +65,12 @@ final class Replay {
     }
 
     /** Returns once every row has its answer, or at {@code endsMs}. */
-    void run(long endsMs) throws InterruptedException {
+    void run(long endsMs, Listener listener) throws InterruptedException {
         for (int from = 0, to; from < bids.size() && bids.get(from).atMs() <= endsMs; from = to) {
             to = endOfRun(from);
             clock.sleepUntilMs(bids.get(from).atMs());
-            send(from, to);
+            List<CompletableFuture<Fate>> fates = send(from, to);
+            listener.sent(bids.get(from), sealed.slots(from, to), fates);
         }
         var _ = unanswered.await(endsMs - clock.nowMs(), TimeUnit.MILLISECONDS);
     }
@@ -86,7 +92,7 @@ final class Replay {
         return to;
     }
 
-    private void send(int from, int to) {
+    private List<CompletableFuture<Fate>> send(int from, int to) {
         Bidding bidding = biddingOfAccount.apply(bids.get(from).account());
         Entries entries = to - from == 1
                 ? sealed.entry(from)
@@ -101,9 +107,8 @@ final class Replay {
                 unanswered.countDown();
             });
             if (bids.get(i).flaw() == BidRow.Flaw.RESEND) {
-                resend(bidding, sealed.entry(i));
-            }
-        }
+                resend(bidding, sealed.entry(i)); } }
+ return fates;
     }
 
     private void resend(Bidding bidding, Entries entry) {

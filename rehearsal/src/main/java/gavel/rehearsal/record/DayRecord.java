@@ -15,7 +15,7 @@ import java.util.List;
 
 /** The record of a day, or of one slice of its accounts. */
 public record DayRecord(
-        List<HistoryRow> history, List<RevealedRow> revealed, List<ResultRow> results, List<BalanceRow> balances) {
+        List<HistoryRow> history, List<RevealedRow> revealed, List<ResultRow> results, List<BalanceRow> balances, List<ReadRow> reads) {
     private static final List<String> HISTORY =
             List.of("row", "slot", "sent_us", "answered_us", "answer", "reason", "stamp_us", "order");
     private static final List<String> REVEALED =
@@ -23,6 +23,9 @@ public record DayRecord(
     private static final List<String> RESULTS =
             List.of("validator", "lot", "seen_us", "outcome", "slot", "account", "price");
     private static final List<String> BALANCES = List.of("account", "free", "held", "charged");
+    private static final List<String> READS = List.of("row", "when", "sent_us", "answered_us", "answer", "missing");
+    private static final Words<ReadRow.When> WHENS = new Words<>(ReadRow.When.class);
+    private static final Words<ReadRow.Answer> READ_ANSWERS = new Words<>(ReadRow.Answer.class);
     private static final Words<Answer> ANSWERS = new Words<>(Answer.class);
     private static final Words<Status> STATUSES = new Words<>(Status.class);
     private static final Words<Outcome> OUTCOMES = new Words<>(Outcome.class);
@@ -36,7 +39,8 @@ public record DayRecord(
                         dir.resolve("balances.csv"),
                         BALANCES,
                         row -> new BalanceRow(
-                                row.text("account"), row.whole("free"), row.whole("held"), row.whole("charged"))));
+                                row.text("account"), row.whole("free"), row.whole("held"), row.whole("charged"))),
+ Files.exists(dir.resolve("reads.csv")) ? CsvReader.list(dir.resolve("reads.csv"), READS, DayRecord::readRow) : List.of());
     }
 
     public void write(Path dir) throws IOException {
@@ -81,6 +85,11 @@ public record DayRecord(
                 BALANCES,
                 balances,
                 (row, out) -> out.row(row.account(), row.free(), row.held(), row.charged()));
+        CsvWriter.write(dir.resolve("reads.csv"), READS, reads, (row, out) -> out.row(row.row(), row.when(), row.sentUs(), row.answeredUs(), row.answer(), row.missing()));
+    }
+
+    private static ReadRow readRow(CsvReader.Row row) {
+        return new ReadRow((int) row.whole("row"), row.word("when", WHENS), row.whole("sent_us"), row.whole("answered_us"), row.word("answer", READ_ANSWERS), (int) row.whole("missing"));
     }
 
     private static HistoryRow historyRow(CsvReader.Row row) {

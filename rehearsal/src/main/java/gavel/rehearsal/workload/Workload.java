@@ -1,5 +1,7 @@
 package gavel.rehearsal.workload;
 
+import java.util.SplittableRandom;
+import gavel.rehearsal.workload.AccountRow.Reading;
 import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
@@ -21,10 +23,11 @@ import java.util.function.Predicate;
 /** One auction day. The bids are streamed, because a large day's do not fit in a small machine. */
 public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bids bids, List<Fault> faults) {
     private static final List<String> LOT_COLUMNS = List.of("lot", "reserve");
-    private static final List<String> ACCOUNT_COLUMNS = List.of("account", "funds", "greedy_bids", "greedy_from_ms");
+    private static final List<String> ACCOUNT_COLUMNS = List.of("account", "funds", "greedy_bids", "greedy_from_ms", "reads");
     private static final List<String> BID_COLUMNS =
             List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line");
     private static final Words<Flaw> FLAWS = new Words<>(Flaw.class);
+    private static final Words<Reading> READINGS = new Words<>(Reading.class);
 
     /** The rows in order, the same each time they are asked for. */
     public interface Bids {
@@ -60,7 +63,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         define(row, "account", accountIndex),
                         row.cents("funds"),
                         Math.clamp(row.wholeOr("greedy_bids", 0), -1, Integer.MAX_VALUE),
-                        row.text("greedy_from_ms").isEmpty() ? 0 : millis(row, "greedy_from_ms")));
+                        row.text("greedy_from_ms").isEmpty() ? 0 : millis(row, "greedy_from_ms"), row.word("reads", READINGS)));
         Path file = dir.resolve("bids.csv");
         Recipe recipe = day.recipe();
         Bids bids = recipe != null && !Files.exists(file)
@@ -75,6 +78,23 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         List<AccountRow> all = new ArrayList<>(accounts);
         for (int i = 1; i <= count; i++) {
             all.add(new AccountRow(model.name() + "-" + i, model.funds(), model.greedyBids(), model.greedyFromMs()));
+        }
+        return new Workload(day, lots, all, bids, faults);
+    }
+
+    /** This day with about those percentages of its accounts reading as programs and as commands do. */
+    public Workload withReads(double programPercent, double commandPercent, long seed) {
+        if (!(programPercent >= 0 && commandPercent >= 0 && programPercent + commandPercent <= 100)) {
+            throw new IllegalArgumentException("from 0 to 100 percent of the accounts can read");
+        }
+        SplittableRandom random = new SplittableRandom(seed).split();
+        List<AccountRow> all = new ArrayList<>();
+        for (AccountRow old : accounts) {
+            double draw = random.nextDouble(100);
+            Reading reading = draw < programPercent
+                    ? Reading.PROGRAM
+                    : draw < programPercent + commandPercent ? Reading.COMMAND : Reading.NONE;
+            all.add(new AccountRow(old.name(), old.funds(), old.greedyBids(), old.greedyFromMs(), reading));
         }
         return new Workload(day, lots, all, bids, faults);
     }
@@ -126,7 +146,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         account.name(),
                         account.funds(),
                         account.isGreedy() ? account.greedyBids() : null,
-                        account.isGreedy() ? account.greedyFromMs() : null));
+                        account.isGreedy() ? account.greedyFromMs() : null, account.reading()));
         Fault.write(dir.resolve("faults.csv"), faults);
     }
 

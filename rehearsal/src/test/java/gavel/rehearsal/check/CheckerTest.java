@@ -134,6 +134,21 @@ class CheckerTest {
     }
 
     @Test
+    void aQuorumsReadMustShowEveryRowThatHadAReceipt() throws IOException {
+        files.put("reads.csv", """
+                row,when,sent_us,answered_us,answer,missing
+                1,before,-8000000,-7980000,quorum,0
+                1,after,-7950000,-2950000,too_few,1
+                """);
+        expect();
+        assertThat(verdict().readsBefore().rushWaitMs()).isCloseTo(20, within(0.1));
+        assertThat(verdict().readsAfter().tooFew()).isOne();
+
+        change("reads.csv", "too_few", "quorum");
+        expect(Promise.SAVED);
+    }
+
+    @Test
     void aLostBid() throws IOException {
         change("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost\n", "");
         expect(Promise.SAVED);
@@ -432,7 +447,7 @@ class CheckerTest {
                             .filter(row -> names.contains(row.account()))
                             .toList(),
                     whole.results(),
-                    whole.balances());
+                    whole.balances(), names.contains("ann") ? whole.reads() : List.of());
             JsonFiles.write(dir.resolve("findings.json"), SliceCheck.run(slice, part, timeline, 1, 1));
             findings.add(JsonFiles.read(dir.resolve("findings.json"), Findings.class));
         }

@@ -95,7 +95,7 @@ class WorkloadTest {
     @ParameterizedTest
     @EnumSource
     void aDayReadsBackAsItWasWritten(Scenario scenario) throws IOException {
-        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario);
+        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario).withReads(20, 20, 1);
         written.write(dir.resolve("whole"));
         written.writeWithoutBids(dir.resolve("recipe"));
 
@@ -174,7 +174,7 @@ class WorkloadTest {
         Set<BidRow.LineId> seen = new HashSet<>();
 
         assertThat(share(bids, bid -> !seen.add(bid.lineId()))).isCloseTo(0.20, within(0.01));
-        assertThat(share(bids, BidRow::withdraws)).isCloseTo(0.06, within(0.01));
+        assertThat(share(bids, BidRow::withdraws)).isCloseTo(0.05, within(0.01));
     }
 
     private static double share(List<BidRow> bids, Predicate<BidRow> which) {
