@@ -64,7 +64,8 @@ class RehearsalTest {
 
     @Test
     void lotsOpenWhenTheQuorumReturns() throws Exception {
-        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM).withReads(30, 30, 1)
+        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM)
+                .withReads(30, 30, 1)
                 .write(dir.resolve("day"));
         Files.writeString(dir.resolve("day/faults.csv"), """
                 at_ms,action,validators,value
@@ -76,8 +77,11 @@ class RehearsalTest {
         Verdict verdict = rehearse(false, Room.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
-        assertThat(verdict.counts()).containsKeys("acknowledged", "refused", "won", "lost", "withdrawn", "applied", "void");
-        assertThat(verdict.readsAfter().waits().count() - verdict.readsAfter().tooFew()).as("reads that had a quorum").isGreaterThan(20);
+        assertThat(verdict.counts())
+                .containsKeys("acknowledged", "refused", "won", "lost", "withdrawn", "applied", "void");
+        assertThat(verdict.readsAfter().waits().count() - verdict.readsAfter().tooFew())
+                .as("reads that had a quorum")
+                .isGreaterThan(20);
         assertThat(verdict.processes()).hasSize(4).allMatch(process -> process.cpuSeconds() > 0);
         assertThat(DayRecord.read(dir.resolve("record")).results())
                 .hasSize(3 * 2)

@@ -1,8 +1,8 @@
 package gavel.cli.rehearsal;
 
-import gavel.rehearsal.check.ReadWaits;
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.rehearsal.check.ReadWaits;
 import gavel.rehearsal.check.Verdict;
 import gavel.rehearsal.files.JsonFiles;
 import java.io.PrintWriter;
@@ -30,8 +30,8 @@ abstract class VerdictAction extends Action {
             figure(out, "Noisy account's longest wait", verdict.noisyLongestWaitMs(), "ms");
             figure(out, "Generator lateness, 99.9%", verdict.generatorLateness().p999Ms(), "ms");
             reads(out, "Reads before", verdict.readsBefore());
- reads(out, "Reads after", verdict.readsAfter());
- verdict.breaches().examples().forEach(out::println);
+            reads(out, "Reads after", verdict.readsAfter());
+            verdict.breaches().examples().forEach(out::println);
             out.println(
                     verdict.passed()
                             ? "Every promise held."

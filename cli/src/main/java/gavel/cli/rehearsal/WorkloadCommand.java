@@ -93,10 +93,16 @@ public final class WorkloadCommand extends Action {
             description = "Make this share of the rows re-price, repeat or withdraw a bid.")
     private double amendPercent;
 
-    @Option(names = "--reading-programs", paramLabel = "PERCENT", description = "Have this share of the accounts read their entries from a quorum before and after a bid.")
+    @Option(
+            names = "--reading-programs",
+            paramLabel = "PERCENT",
+            description = "Have this share of the accounts read their entries from a quorum before and after a bid.")
     private double programPercent;
 
-    @Option(names = "--reading-commands", paramLabel = "PERCENT", description = "The same, over new connections each time, as the trader's commands do.")
+    @Option(
+            names = "--reading-commands",
+            paramLabel = "PERCENT",
+            description = "The same, over new connections each time, as the trader's commands do.")
     private double commandPercent;
 
     @Option(
@@ -123,7 +129,8 @@ public final class WorkloadCommand extends Action {
                 amendPercent,
                 unopenablePercent);
         Workload day = StandardDay.make(recipe, size.validators, size.threshold(), scenario)
-                .withReads(programPercent, commandPercent, seed).plusAccounts(greedy, greedyAccount());
+                .withReads(programPercent, commandPercent, seed)
+                .plusAccounts(greedy, greedyAccount());
         Workload workload =
                 vanishingShards == null ? day : day.plusFaults(VanishingTenth.faults(day.day(), vanishingShards, seed));
         if (recipeOnly) {

@@ -22,7 +22,9 @@ public record Findings(
         List<Contender> contenders,
         List<Served> served,
         Map<String, Long> counts,
-        Waits waits, ReadWaits readsBefore, ReadWaits readsAfter) {
+        Waits waits,
+        ReadWaits readsBefore,
+        ReadWaits readsAfter) {
     public static final int VERSION = 1;
 
     public Findings {

@@ -1,12 +1,12 @@
 package gavel.rehearsal.check;
 
-import gavel.rehearsal.record.ReadRow;
 import gavel.rehearsal.check.Findings.Contender;
 import gavel.rehearsal.files.Words;
 import gavel.rehearsal.record.BalanceRow;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
+import gavel.rehearsal.record.ReadRow;
 import gavel.rehearsal.record.ResultRow.Sale;
 import gavel.rehearsal.record.RevealedRow;
 import gavel.rehearsal.record.RevealedRow.Status;
@@ -79,7 +79,11 @@ public final class SliceCheck {
         }
         record.reads().stream()
                 .filter(read -> read.answer() == ReadRow.Answer.QUORUM && read.missing() > 0)
-                .forEach(read -> breaches.add(Promise.SAVED, "a read at row " + read.row(), "left out rows that had receipts:", read.missing()));
+                .forEach(read -> breaches.add(
+                        Promise.SAVED,
+                        "a read at row " + read.row(),
+                        "left out rows that had receipts:",
+                        read.missing()));
         Map<String, Long> counts = new TreeMap<>(Map.of("bids", (long) rows.size()));
         record.history().forEach(row -> counts.merge(Words.of(row.answer()), 1L, Long::sum));
         record.revealed().forEach(row -> counts.merge(Words.of(row.status()), 1L, Long::sum));
@@ -91,7 +95,10 @@ public final class SliceCheck {
                 results.soldLots(),
                 List.copyOf(contenders.values()),
                 results.served(),
-                counts, waits, ReadWaits.of(record.reads(), ReadRow.When.BEFORE), ReadWaits.of(record.reads(), ReadRow.When.AFTER));
+                counts,
+                waits,
+                ReadWaits.of(record.reads(), ReadRow.When.BEFORE),
+                ReadWaits.of(record.reads(), ReadRow.When.AFTER));
     }
 
     /** Pairs each revealed row with the row that was sent. */

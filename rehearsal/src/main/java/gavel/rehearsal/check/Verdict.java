@@ -41,7 +41,9 @@ public record Verdict(
         @Nullable Double noisyLongestWaitMs,
         Map<String, Long> counts,
         Percentiles waits,
-        Percentiles generatorLateness, ReadWaits.@Nullable Figures readsBefore, ReadWaits.@Nullable Figures readsAfter,
+        Percentiles generatorLateness,
+        ReadWaits.@Nullable Figures readsBefore,
+        ReadWaits.@Nullable Figures readsAfter,
         List<ProcessUsage> processes,
         Map<Integer, Percentiles> waitsBySecond) {
     public static final int VERSION = 1;
@@ -81,7 +83,7 @@ public record Verdict(
                 .sorted(Comparator.comparingInt(ProcessUsage::validator).thenComparingInt(ProcessUsage::shard))
                 .toList();
         long bids = counts.getOrDefault("bids", 0L);
-        
+
         return new Verdict(
                 VERSION,
                 breaches.counts().isEmpty(),
@@ -104,10 +106,18 @@ public record Verdict(
                 Waits.rushWaitMs(waits.othersBySecond()),
                 waits.noisyLongestUs() == 0 ? null : waits.noisyLongestUs() / 1e3,
                 counts,
-                Waits.overall(waits.bySecond()), waits.lateness().percentiles(),
- slices.stream().map(Findings::readsBefore).reduce(ReadWaits.NONE, ReadWaits::plus).figures(),
- slices.stream().map(Findings::readsAfter).reduce(ReadWaits.NONE, ReadWaits::plus).figures(),
- processes, Waits.percentiles(waits.bySecond()));
+                Waits.overall(waits.bySecond()),
+                waits.lateness().percentiles(),
+                slices.stream()
+                        .map(Findings::readsBefore)
+                        .reduce(ReadWaits.NONE, ReadWaits::plus)
+                        .figures(),
+                slices.stream()
+                        .map(Findings::readsAfter)
+                        .reduce(ReadWaits.NONE, ReadWaits::plus)
+                        .figures(),
+                processes,
+                Waits.percentiles(waits.bySecond()));
     }
 
     private static void checkWinners(List<Findings> slices, Breaches breaches) {

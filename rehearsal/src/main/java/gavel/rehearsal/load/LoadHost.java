@@ -1,7 +1,5 @@
 package gavel.rehearsal.load;
 
-import java.util.Objects;
-import gavel.rehearsal.record.ReadRow;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import gavel.client.Bidding;
 import gavel.client.Client;
@@ -17,6 +15,7 @@ import gavel.rehearsal.check.Timeline;
 import gavel.rehearsal.record.BalanceRow;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.HistoryRow;
+import gavel.rehearsal.record.ReadRow;
 import gavel.rehearsal.record.ResultRow;
 import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Workload;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -132,7 +132,13 @@ public final class LoadHost implements AutoCloseable {
         SealedRows sealed = new SealedRows(
                 new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources());
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
-        Reads reads = new Reads(slice(), traders, network, account -> Objects.requireNonNull(clientOfAccount.get(account)), observer.client().reader().auction(auction.toString()), clock);
+        Reads reads = new Reads(
+                slice(),
+                traders,
+                network,
+                account -> Objects.requireNonNull(clientOfAccount.get(account)),
+                observer.client().reader().auction(auction.toString()),
+                clock);
         try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
             // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
@@ -145,7 +151,7 @@ public final class LoadHost implements AutoCloseable {
             List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
             Optional<CertifiedResult> result = watch.result();
             List<ReadRow> readRows = reads.finish();
- List<HistoryRow> history = replay.history();
+            List<HistoryRow> history = replay.history();
             Aftermath after = new Aftermath(observer.client().reader(), slice(), traders, clock);
             List<HistoryRow> answers =
                     result.map(known -> after.finalAnswers(history, known)).orElse(history);
@@ -155,7 +161,8 @@ public final class LoadHost implements AutoCloseable {
             // Balances come a page to a round trip, which leaves the processor to the revealed set.
             FutureTask<List<BalanceRow>> balances = new FutureTask<>(() -> after.balances(exchange, result));
             Thread.startVirtualThread(balances);
-            return new DayRecord(answers, result.map(after::revealed).orElse(List.of()), results, balances.get(), readRows);
+            return new DayRecord(
+                    answers, result.map(after::revealed).orElse(List.of()), results, balances.get(), readRows);
         }
     }
 

@@ -52,7 +52,7 @@ final class Reads implements Replay.Listener {
     private final Traders traders;
     private final Network network;
     private final IntFunction<Client> clientOfAccount;
-    
+
     private final CompletableFuture<AuctionInfo> listed;
     private final DayClock clock;
     private final Map<Integer, Account> accounts = new HashMap<>();
@@ -64,13 +64,14 @@ final class Reads implements Replay.Listener {
             Traders traders,
             Network network,
             IntFunction<Client> clientOfAccount,
-            CompletableFuture<AuctionInfo> listed, DayClock clock) {
+            CompletableFuture<AuctionInfo> listed,
+            DayClock clock) {
         this.slice = slice;
         this.traders = traders;
         this.network = network;
         this.clientOfAccount = clientOfAccount;
-        
- this.listed = listed;
+
+        this.listed = listed;
         this.clock = clock;
     }
 
@@ -106,7 +107,9 @@ final class Reads implements Replay.Listener {
             readAround(clientOfAccount.apply(bid.account()), bid, account, answered);
         } else {
             try (Client fresh = network.client()) {
-                fresh.identify(traders.name(bid.account()), traders.bidder(bid.account()).key());
+                fresh.identify(
+                        traders.name(bid.account()),
+                        traders.bidder(bid.account()).key());
                 readAround(fresh, bid, account, answered);
             }
         }
@@ -121,7 +124,7 @@ final class Reads implements Replay.Listener {
     private void read(Client client, BidRow bid, Account account, When when) {
         Sealer.Bidder bidder = traders.bidder(bid.account());
         AuctionInfo auction = listed.join();
- Set<Digest> owed = Set.copyOf(account.owed);
+        Set<Digest> owed = Set.copyOf(account.owed);
         long sentUs = clock.nowUs();
         FoundEntries found = client.reader()
                 .entries(auction, traders.name(bid.account()), bidder.key(), List.copyOf(account.shown), PATIENCE)
@@ -131,8 +134,8 @@ final class Reads implements Replay.Listener {
             account.shown.add(found.entries().slot(auction.id(), bidder.shard(), i));
         }
         account.owed.removeIf(account.shown::contains);
-        int missing =
-                (int) owed.stream().filter(slot -> !account.shown.contains(slot)).count();
+        int missing = (int)
+                owed.stream().filter(slot -> !account.shown.contains(slot)).count();
         Answer answer = found.shortfall().isEmpty() ? Answer.QUORUM : Answer.TOO_FEW;
         rows.add(new ReadRow(bid.row(), when, sentUs, answeredUs, answer, missing));
     }

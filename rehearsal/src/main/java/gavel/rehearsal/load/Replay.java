@@ -107,8 +107,10 @@ final class Replay {
                 unanswered.countDown();
             });
             if (bids.get(i).flaw() == BidRow.Flaw.RESEND) {
-                resend(bidding, sealed.entry(i)); } }
- return fates;
+                resend(bidding, sealed.entry(i));
+            }
+        }
+        return fates;
     }
 
     private void resend(Bidding bidding, Entries entry) {

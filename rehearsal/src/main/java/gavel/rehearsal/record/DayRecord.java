@@ -15,7 +15,11 @@ import java.util.List;
 
 /** The record of a day, or of one slice of its accounts. */
 public record DayRecord(
-        List<HistoryRow> history, List<RevealedRow> revealed, List<ResultRow> results, List<BalanceRow> balances, List<ReadRow> reads) {
+        List<HistoryRow> history,
+        List<RevealedRow> revealed,
+        List<ResultRow> results,
+        List<BalanceRow> balances,
+        List<ReadRow> reads) {
     private static final List<String> HISTORY =
             List.of("row", "slot", "sent_us", "answered_us", "answer", "reason", "stamp_us", "order");
     private static final List<String> REVEALED =
@@ -40,7 +44,9 @@ public record DayRecord(
                         BALANCES,
                         row -> new BalanceRow(
                                 row.text("account"), row.whole("free"), row.whole("held"), row.whole("charged"))),
- Files.exists(dir.resolve("reads.csv")) ? CsvReader.list(dir.resolve("reads.csv"), READS, DayRecord::readRow) : List.of());
+                Files.exists(dir.resolve("reads.csv"))
+                        ? CsvReader.list(dir.resolve("reads.csv"), READS, DayRecord::readRow)
+                        : List.of());
     }
 
     public void write(Path dir) throws IOException {
@@ -85,11 +91,22 @@ public record DayRecord(
                 BALANCES,
                 balances,
                 (row, out) -> out.row(row.account(), row.free(), row.held(), row.charged()));
-        CsvWriter.write(dir.resolve("reads.csv"), READS, reads, (row, out) -> out.row(row.row(), row.when(), row.sentUs(), row.answeredUs(), row.answer(), row.missing()));
+        CsvWriter.write(
+                dir.resolve("reads.csv"),
+                READS,
+                reads,
+                (row, out) ->
+                        out.row(row.row(), row.when(), row.sentUs(), row.answeredUs(), row.answer(), row.missing()));
     }
 
     private static ReadRow readRow(CsvReader.Row row) {
-        return new ReadRow((int) row.whole("row"), row.word("when", WHENS), row.whole("sent_us"), row.whole("answered_us"), row.word("answer", READ_ANSWERS), (int) row.whole("missing"));
+        return new ReadRow(
+                (int) row.whole("row"),
+                row.word("when", WHENS),
+                row.whole("sent_us"),
+                row.whole("answered_us"),
+                row.word("answer", READ_ANSWERS),
+                (int) row.whole("missing"));
     }
 
     private static HistoryRow historyRow(CsvReader.Row row) {

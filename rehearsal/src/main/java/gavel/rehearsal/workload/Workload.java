@@ -1,12 +1,11 @@
 package gavel.rehearsal.workload;
 
-import java.util.SplittableRandom;
-import gavel.rehearsal.workload.AccountRow.Reading;
 import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.files.Words;
+import gavel.rehearsal.workload.AccountRow.Reading;
 import gavel.rehearsal.workload.BidRow.Flaw;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -23,7 +23,8 @@ import java.util.function.Predicate;
 /** One auction day. The bids are streamed, because a large day's do not fit in a small machine. */
 public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bids bids, List<Fault> faults) {
     private static final List<String> LOT_COLUMNS = List.of("lot", "reserve");
-    private static final List<String> ACCOUNT_COLUMNS = List.of("account", "funds", "greedy_bids", "greedy_from_ms", "reads");
+    private static final List<String> ACCOUNT_COLUMNS =
+            List.of("account", "funds", "greedy_bids", "greedy_from_ms", "reads");
     private static final List<String> BID_COLUMNS =
             List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line");
     private static final Words<Flaw> FLAWS = new Words<>(Flaw.class);
@@ -63,7 +64,8 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         define(row, "account", accountIndex),
                         row.cents("funds"),
                         Math.clamp(row.wholeOr("greedy_bids", 0), -1, Integer.MAX_VALUE),
-                        row.text("greedy_from_ms").isEmpty() ? 0 : millis(row, "greedy_from_ms"), row.word("reads", READINGS)));
+                        row.text("greedy_from_ms").isEmpty() ? 0 : millis(row, "greedy_from_ms"),
+                        row.word("reads", READINGS)));
         Path file = dir.resolve("bids.csv");
         Recipe recipe = day.recipe();
         Bids bids = recipe != null && !Files.exists(file)
@@ -146,7 +148,8 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         account.name(),
                         account.funds(),
                         account.isGreedy() ? account.greedyBids() : null,
-                        account.isGreedy() ? account.greedyFromMs() : null, account.reading()));
+                        account.isGreedy() ? account.greedyFromMs() : null,
+                        account.reading()));
         Fault.write(dir.resolve("faults.csv"), faults);
     }
 

@@ -447,7 +447,8 @@ class CheckerTest {
                             .filter(row -> names.contains(row.account()))
                             .toList(),
                     whole.results(),
-                    whole.balances(), names.contains("ann") ? whole.reads() : List.of());
+                    whole.balances(),
+                    names.contains("ann") ? whole.reads() : List.of());
             JsonFiles.write(dir.resolve("findings.json"), SliceCheck.run(slice, part, timeline, 1, 1));
             findings.add(JsonFiles.read(dir.resolve("findings.json"), Findings.class));
         }

@@ -95,7 +95,8 @@ class WorkloadTest {
     @ParameterizedTest
     @EnumSource
     void aDayReadsBackAsItWasWritten(Scenario scenario) throws IOException {
-        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario).withReads(20, 20, 1);
+        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario)
+                .withReads(20, 20, 1);
         written.write(dir.resolve("whole"));
         written.writeWithoutBids(dir.resolve("recipe"));
 

@@ -42,7 +42,10 @@ final class Books {
     private final Map<String, VerifyingKey> keys = new HashMap<>();
     private final Set<String> suspended = new HashSet<>();
     private final Map<Digest, Listed> unsettled = new LinkedHashMap<>();
-    private final Set<Long> closesWithACut = new HashSet<>();
+
+    /** The close of each auction that has a cut. One that is cancelled opens nothing, so its cuts stop counting. */
+    private final Map<Digest, Long> closesWithACut = new HashMap<>();
+
     private final List<Payout> payouts = new ArrayList<>();
 
     static Map<String, Position> positions(Ledger ledger) {
@@ -92,7 +95,7 @@ final class Books {
     /** Takes a suspension or a revocation. Returns the unsettled auctions in which what it bars now counts for nothing. */
     List<Digest> bar(Instruction instruction, long signedNs) {
         List<Listed> inTime = unsettled.values().stream()
-                .filter(listed -> signedNs < listed.closeNs() && !closesWithACut.contains(listed.closeNs()))
+                .filter(listed -> signedNs < listed.closeNs() && !closesWithACut.containsValue(listed.closeNs()))
                 .toList();
         switch (instruction) {
             case Instruction.Suspend(String account, var _) -> {
@@ -112,10 +115,13 @@ final class Books {
 
     /** A suspension is final for an auction, so a new key does not get round it. */
     private static void revoke(Listed listed, String account, VerifyingKey replacement) {
-        for (VerifyingKey key : listed.keysOf(account)) {
-            if (!key.equals(replacement) && listed.bars().putIfAbsent(key, Status.REVOKED) == null) {
-                listed.accounts().put(replacement, account);
+        List<VerifyingKey> old = listed.keysOf(account);
+        if (!old.isEmpty() && !old.contains(replacement)) {
+            listed.accounts().put(replacement, account);
+            if (old.stream().anyMatch(key -> listed.bars().get(key) == Status.SUSPENDED)) {
+                listed.bars().put(replacement, Status.SUSPENDED);
             }
+            old.forEach(key -> listed.bars().put(key, Status.REVOKED));
         }
     }
 
@@ -128,8 +134,14 @@ final class Books {
                 .toList();
     }
 
-    void cut(long closeNs) {
-        closesWithACut.add(closeNs);
+    void cut(Digest auction) {
+        closesWithACut.put(
+                auction, Objects.requireNonNull(unsettled.get(auction)).closeNs());
+    }
+
+    void cancel(Digest auction) {
+        closesWithACut.remove(auction);
+        end(auction);
     }
 
     void list(Digest auction, long closeNs) {

@@ -141,7 +141,7 @@ final class LogWatch {
             }
             case Command.Close close ->
                 unsettled(close.auction()).ifPresent(auction -> {
-                    books.cut(closeNs(close.auction()));
+                    books.cut(close.auction());
                     auction.cut(close.shard(), close.cut(cluster));
                 });
             case Command.Settle(var settlement) ->
@@ -160,10 +160,11 @@ final class LogWatch {
     private void apply(Order order, Outcome outcome) {
         switch (outcome) {
             case Outcome.Applied _ -> books.apply(order.instruction());
-            case Outcome.Listed(Digest auction) -> books.list(auction, closeNs(auction));
+            case Outcome.Listed(Digest auction) ->
+                books.list(auction, auctions.apply(auction).sale().listing().closeNs());
             case Outcome.Cancelled(Digest auction, var _) -> {
                 auctions.apply(auction).cancel();
-                books.end(auction);
+                books.cancel(auction);
             }
             case Outcome.Barred barred -> {
                 List<Digest> reached = books.bar(order.instruction(), order.issuedNs());
@@ -213,10 +214,6 @@ final class LogWatch {
             case Command.HoldShard(Digest auction, int shard, var _) -> "shard " + shard + " holds " + name(auction);
             case Command.Settle(var settlement) -> "settlement of " + name(settlement.auction());
         };
-    }
-
-    private long closeNs(Digest auction) {
-        return auctions.apply(auction).sale().listing().closeNs();
     }
 
     private List<String> names(List<Digest> ids) {

@@ -55,7 +55,9 @@ final class ReadWatch {
         Ledger ledger = validator.log().ledger();
         LaneStore store = new LaneStore(machine.disk(), auction);
         List<Entries> batches = new ArrayList<>();
-        if (ledger.auction(auction).isPresent()) {
+        if (ledger.ended(auction).isEmpty()
+                && ledger.auction(auction).isPresent()
+                && validator.holdsAllVotedFor(auction)) {
             validator.heldBatches(auction, 0).stream()
                     .flatMap(held -> store.batch(held.id()).stream())
                     .forEach(batch -> batches.add(batch.entries()));
