@@ -3,6 +3,7 @@ package gavel.client;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -10,11 +11,13 @@ import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.log.InheritedNames;
 import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
@@ -28,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gives the exchange's orders. Each is safe to give again. Thread-safe. */
 public final class Exchange {
@@ -68,16 +72,37 @@ public final class Exchange {
                 ReserveSealing.terms(cluster, key, ReserveSealing.salt(salts, listing.id(cluster)), listing, reserves));
     }
 
-    /** Gives the cancellation to every validator, so that they hold it even while they lack a quorum. */
-    public Cancellation cancel(Digest auction, String reason) {
-        Instruction cancel = new Instruction.Cancel(auction, reason);
-        CompletableFuture<Order> signed =
-                Futures.map(heightWithOrWithoutQuorum(), height -> sign(new Order.After(height, cancel)));
-        Cancellation sent = new Cancellation(
+    /** Ends an auction without a result, if that is logged before its close entry. */
+    public UrgentOrder cancel(Digest auction, String reason) {
+        return urgently(new Instruction.Cancel(auction, reason));
+    }
+
+    /** Bars an account, also from the open auctions that its {@link Outcome.Barred} says it reached. */
+    public UrgentOrder suspend(String account) {
+        return urgently(new Instruction.Suspend(account, true));
+    }
+
+    /** Revokes every key of the account but this one, also in the open auctions that its {@link Outcome.Barred} names. */
+    public UrgentOrder revoke(String account, VerifyingKey replacement) {
+        return urgently(new Instruction.Revoke(account, replacement));
+    }
+
+    /** Gives the order to every validator, so that they hold it even while they lack a quorum. */
+    private UrgentOrder urgently(Instruction instruction) {
+        // Its date is compared with closes, so it goes by the validators' clocks. In an outage it cannot wait for them.
+        CompletableFuture<Long> dated = client.reader()
+                .clockNs()
+                .orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS)
+                .exceptionally(_ -> Times.nowNs());
+        CompletableFuture<Order> signed = Futures.then(
+                heightWithOrWithoutQuorum(),
+                height -> Futures.map(
+                        dated, nowNs -> Order.sign(cluster, key, nowNs, new Order.After(height, instruction))));
+        UrgentOrder sent = new UrgentOrder(
                 Futures.then(signed.copy(), this::send),
                 Futures.then(signed.copy(), this::holders)
                         .completeOnTimeout(
-                                new Cancellation.Holders(0, 0),
+                                new UrgentOrder.Holders(0, 0),
                                 2 * HEIGHT_PATIENCE_S + HOLDER_PATIENCE_S,
                                 TimeUnit.SECONDS));
         var _ = CompletableFuture.allOf(sent.outcome(), sent.holders()).whenComplete((_, _) -> signed.cancel(false));
@@ -97,7 +122,7 @@ public final class Exchange {
 
     /**
      * The highest that a validator in reach can prove, or that of the first to come back. A liar cannot raise it. If it
-     * is too low, those who know better do not say that they hold the cancellation.
+     * is too low, those who know better do not say that they hold the order.
      */
     private CompletableFuture<Long> provedHeight() {
         Call call = Call.get(Urls.CANCELLATIONS);
@@ -112,11 +137,11 @@ public final class Exchange {
                         : CompletableFuture.completedFuture(Collections.max(heights)));
     }
 
-    private CompletableFuture<Cancellation.Holders> holders(Order order) {
+    private CompletableFuture<UrgentOrder.Holders> holders(Order order) {
         Call call = Call.post(Urls.CANCELLATIONS, Wire.encode(order));
         return Futures.map(
                 askEach(call, reply -> reply.as(Replies.Holding.class).holds(), HOLDER_PATIENCE_S),
-                said -> new Cancellation.Holders(said.size(), Collections.frequency(said, true)));
+                said -> new UrgentOrder.Holders(said.size(), Collections.frequency(said, true)));
     }
 
     /** What the first shard's processes say in time. */
@@ -166,24 +191,32 @@ public final class Exchange {
 
     /**
      * Signs the instruction once a quorum is up, and sends it until its outcome is certain or the future is cancelled. From
-     * that outcome on, no order on the same {@link Instruction#topic} that was signed earlier takes effect.
+     * that outcome on, no order on the same {@link Instruction#topic} that was signed earlier takes effect. An urgent one
+     * that validators already hold is logged first.
      */
     public CompletableFuture<Outcome> order(Instruction instruction) {
         return Futures.then(height(), height -> send(sign(new Order.After(height, instruction))));
     }
 
     /**
-     * From its outcome on, no order on that topic which was signed before takes effect, unless it is a cancellation that
-     * validators already hold.
+     * Tells the ledger the names of earlier clusters' auctions, which it needs once if an earlier release made a handover.
+     *
+     * @param older those of the clusters before its predecessor, whose own are read from this cluster's log
      */
-    public CompletableFuture<Outcome> drop(Instruction.Drop drop) {
-        // The orders of clients up to 2.0.0 are compared by date, so a fast clock here would shut out their later ones.
+    public CompletableFuture<Outcome> recall(List<String> older) {
+        return Futures.then(loggedNames(new InheritedNames(), 1), logged -> {
+            List<String> all = Stream.concat(older.stream(), logged.stream()).toList();
+            return order(
+                    new Instruction.Recall(all.subList(Math.max(0, all.size() - Ledger.MAX_AUCTIONS), all.size())));
+        });
+    }
+
+    private CompletableFuture<List<String>> loggedNames(InheritedNames names, long height) {
         return Futures.then(
-                client.reader().clockNs(),
-                clockNs -> Futures.then(
-                        height(),
-                        height -> send(Order.sign(
-                                cluster, key, Math.min(clockNs, Times.nowNs()), new Order.After(height, drop)))));
+                client.archive().blocks(height, height, Pass.sign(cluster, key, Times.nowNs())),
+                blocks -> names.after(blocks.getFirst())
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> loggedNames(names, height + 1)));
     }
 
     /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
@@ -206,9 +239,19 @@ public final class Exchange {
         Outcome other =
                 new Outcome.Refused(Refusal.OTHER_RESERVES, terms.listing().name());
         return Futures.then(
-                order(terms),
+                orderKnowingNames(terms),
                 outcome -> outcome instanceof Outcome.Repeated
                         ? Futures.map(areListed(terms), same -> same ? outcome : other)
+                        : CompletableFuture.completedFuture(outcome));
+    }
+
+    /** The second cluster has every name that it needs in its own log, so nobody has to be asked for them. */
+    private CompletableFuture<Outcome> orderKnowingNames(Instruction.ListAuction terms) {
+        return Futures.then(
+                order(terms),
+                outcome -> outcome.isRefused(Refusal.NAMES_UNKNOWN)
+                                && cluster.roster().epoch() == 2
+                        ? Futures.then(recall(List.of()), _ -> order(terms))
                         : CompletableFuture.completedFuture(outcome));
     }
 
@@ -238,9 +281,7 @@ public final class Exchange {
 
     /** Validators say the same of an order that came too late and of one that they have forgotten. */
     private static Outcome certain(Said said) {
-        if (!said.proven()
-                && said.outcome() instanceof Outcome.Refused refused
-                && refused.refusal() == Refusal.TOO_OLD) {
+        if (!said.proven() && said.outcome().isRefused(Refusal.TOO_OLD)) {
             throw new ClusterException(
                     false,
                     "the order is dated before all that the ledger remembers, so whether it took effect is not known: check this machine's clock");

@@ -6,7 +6,6 @@ import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
-import gavel.protocol.log.InheritedNames;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -69,38 +68,18 @@ public final class Handover {
                         : exchange.order(Instruction.HandOver.to(heir.cluster())));
         return Futures.then(ordered, outcome -> {
             // A log that has ended takes no order, not even a repeat. Its final state says who inherits.
-            boolean refused = outcome instanceof Outcome.Refused && !isRefused(outcome, Refusal.HANDED_OVER);
+            boolean refused = outcome instanceof Outcome.Refused && !outcome.isRefused(Refusal.HANDED_OVER);
             return refused
                     ? CompletableFuture.completedFuture(outcome)
                     : Futures.then(awaitFinalState(), this::bequeath);
         });
     }
 
-    /** A cluster that took over under 2.0.0 has its predecessor's names only in its log, which does not pass on. */
+    /** A second cluster that took over under 2.0.0 has its predecessor's names only in its log, which does not pass on. */
     private CompletableFuture<Outcome> recall(Exchange exchange) {
-        if (old.cluster().roster().epoch() == 1) {
-            return CompletableFuture.completedFuture(new Outcome.Repeated());
-        }
-        return Futures.then(
-                exchange.order(new Instruction.Recall(List.of())),
-                asked -> asked instanceof Outcome.Applied
-                        ? Futures.then(
-                                loggedNames(new InheritedNames(), 1),
-                                names -> exchange.order(new Instruction.Recall(names)))
-                        : CompletableFuture.completedFuture(asked));
-    }
-
-    private CompletableFuture<List<String>> loggedNames(InheritedNames names, long height) {
-        Pass pass = Pass.sign(old.cluster(), oldKey, Times.nowNs());
-        return Futures.then(
-                old.archive().blocks(height, height, pass),
-                blocks -> names.after(blocks.getFirst())
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> loggedNames(names, height + 1)));
-    }
-
-    private static boolean isRefused(Outcome outcome, Refusal why) {
-        return outcome instanceof Outcome.Refused refused && refused.refusal() == why;
+        return old.cluster().roster().epoch() == 2
+                ? exchange.recall(List.of())
+                : CompletableFuture.completedFuture(new Outcome.Repeated());
     }
 
     /** A handover cannot be undone, so one to a cluster that never starts would strand every balance. */

@@ -443,7 +443,8 @@ class SmallHeapTest {
     }
 
     private Order sign(Instruction instruction) {
-        return Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction);
+        return Order.sign(
+                KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), new Order.After(Long.MAX_VALUE, instruction));
     }
 
     private void stop() {

@@ -5,6 +5,7 @@ import gavel.cli.Failure;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Imports;
 import gavel.client.Times;
@@ -28,7 +29,7 @@ final class AuctionOrders {
 
     private AuctionOrders() {}
 
-    /** Only the names of a predecessor's auctions carry over, so any command with one may have been given there. */
+    /** No listing takes such a name now, but one that a release up to 3.0.0 listed may be open. */
     private static boolean isInherited(Client client, String name) {
         return client.cluster().roster().epoch() > 1
                 && Futures.await(client.reader().isInheritedName(name));
@@ -53,22 +54,10 @@ final class AuctionOrders {
         private String close;
 
         /** Runs once the file and the time have passed every check. */
-        abstract void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow);
+        abstract void makeWay(Client client, Listing listing);
 
-        /** The open auctions that an earlier attempt at this command may have tried to cancel. */
-        abstract List<Digest> mayHaveCancelled(Client client, String name);
-
-        /** Why it is listed again, if it is. */
-        abstract Optional<String> reason();
-
-        final ListingNotes notes() {
-            return new ListingNotes(salts(), key());
-        }
-
-        /** Beside the file, since whoever can read there has the reserves anyway. */
-        final Path salts() {
-            return file.resolveSibling(".gavel-salts");
-        }
+        /** The open auction that an earlier attempt at this command may have tried to cancel. */
+        abstract Optional<Digest> mayHaveCancelled(Client client, String name);
 
         /** As a date, once the validators' clocks have been read. */
         final String close() {
@@ -80,19 +69,18 @@ final class AuctionOrders {
          * be on its way, and a refusal that the ledger has not seen would not end it.
          */
         final IllegalArgumentException refusal(Client client, String why) {
-            List<Digest> cancellations = mayHaveCancelled(client, name);
+            Optional<Digest> cancelled = mayHaveCancelled(client, name);
+            Exchange exchange = client.exchange(key());
             try {
-                for (Digest auction : cancellations) {
-                    var _ = Futures.await(client.exchange(key()).drop(Instruction.Drop.cancellations(auction)));
-                }
-                var _ = Futures.await(client.exchange(key()).drop(Instruction.Drop.listings(name)));
+                cancelled.ifPresent(auction -> Futures.await(exchange.order(Instruction.Drop.cancellations(auction))));
+                var _ = Futures.await(exchange.order(Instruction.Drop.listings(name)));
             } catch (ClusterException e) {
                 throw new Failure(
                         Exit.UNAVAILABLE,
                         why + ". An earlier attempt, if there was one, may still take effect: " + e.getMessage());
             }
             return new IllegalArgumentException(
-                    mayHaveCancelled(client, name).containsAll(cancellations)
+                    mayHaveCancelled(client, name).equals(cancelled)
                             ? why
                             : why
                                     + ". But it has ended just now, perhaps by an earlier attempt: see 'gavel auction list'");
@@ -103,7 +91,6 @@ final class AuctionOrders {
             List<Imports.Offered> lots = rows(Imports.LOTS, file);
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
-            boolean fromNow = CloseTime.countsFromNow(close);
             close = closeAt.toString();
             Listing listing = new Listing(
                     name,
@@ -116,12 +103,11 @@ final class AuctionOrders {
                                 .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
             }
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
-            makeWay(client, listing, reserves, fromNow);
-            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts()));
+            makeWay(client, listing);
+            // Beside the file, since whoever can read there has the reserves anyway.
+            Path salts = file.resolveSibling(".gavel-salts");
+            boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts));
             Digest id = listing.id(client.cluster());
-            if (changed) {
-                notes().keep(id, reason(), reserves);
-            }
             print(
                     new Listed(changed, id, name, listing.closeNs(), lots.size()),
                     out -> out.printf(
@@ -142,25 +128,17 @@ final class AuctionOrders {
             description = "List an auction. The reserves are sealed on this machine.",
             footer = "  gavel exchange list lots.xlsx --name 2027-03-01 --close '2027-03-01 11:00 Europe/Berlin'")
     static final class ListLots extends Offering {
-        /**
-         * A close that counts from now would name another auction next time. A postponement knows its repeat in that form,
-         * and not by a date, which differs from one attempt to the next.
-         */
+        /** A close that counts from now would name another auction next time. */
         @Override
         String howToRepeat() {
             return "Give the command again with --close " + close();
         }
 
         @Override
-        void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {}
+        void makeWay(Client client, Listing listing) {}
 
         @Override
-        List<Digest> mayHaveCancelled(Client client, String name) {
-            return List.of();
-        }
-
-        @Override
-        Optional<String> reason() {
+        Optional<Digest> mayHaveCancelled(Client client, String name) {
             return Optional.empty();
         }
     }
@@ -183,11 +161,11 @@ final class AuctionOrders {
                 names = "--id",
                 paramLabel = "ID",
                 description =
-                        "The id of the auction to postpone. It is needed if the command could be for an earlier one.")
+                        "The id of the auction to postpone. It is needed unless the name has had only one listing.")
         private @Nullable String meant;
 
         @Override
-        void makeWay(Client client, Listing listing, List<Money> reserves, boolean fromNow) {
+        void makeWay(Client client, Listing listing) {
             List<AuctionInfo> all = Futures.await(client.reader().auctions());
             AuctionInfo old = Futures.await(client.reader().auction(listing.name()));
             if (!old.name().equals(listing.name())) {
@@ -199,142 +177,75 @@ final class AuctionOrders {
                     .anyMatch(auction -> auction.hasEnded() && auction.id().equals(id))) {
                 throw refusal(client, "these lots were listed with this close before: choose another close");
             }
-            if (!old.id().equals(id)) {
-                refuseUnlessMeant(client, all, old, listing);
-                if (fromNow) {
-                    refuseARepeat(client, listing, reserves);
-                }
-                Digest words = notes().postponement(listing, fromNow, reserves, reason);
-                if (meant == null && !notes().aimOf(words).orElse(old.id()).equals(old.id())) {
-                    throw refusal(client, couldBeARepeat("that was given here for an earlier " + old.name(), old));
-                }
-                if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
-                    throw refusal(
-                            client,
-                            ("nothing was changed: %s is earlier than the present close at %s. If you mean to cancel"
-                                            + " every bid and close sooner, add --earlier")
-                                    .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())));
-                }
-                AddedLots.objection(client, all, old, listing.lots().size()).ifPresent(why -> {
-                    throw refusal(client, why);
-                });
-                notes().keepAim(words, old.id());
-                if (cancel(client, old, reason)) {
-                    note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
-                } else if (fromNow) {
-                    // What was read above may have come from validators that heard no quorum.
-                    refuseARepeat(client, listing, reserves);
-                }
+            if (old.id().equals(id)) {
+                return;
             }
-        }
-
-        @Override
-        Optional<String> reason() {
-            return Optional.of(reason);
-        }
-
-        @Override
-        List<Digest> mayHaveCancelled(Client client, String name) {
-            return Futures.await(client.reader().auctions()).stream()
-                    .filter(auction -> auction.name().equals(name) && !auction.hasEnded())
-                    .map(AuctionInfo::id)
-                    .toList();
-        }
-
-        private void refuseUnlessMeant(Client client, List<AuctionInfo> all, AuctionInfo old, Listing listing) {
-            if (meant == null) {
-                // No attempt at this command can have passed this check, so there is none to end.
-                if (isInherited(client, old.name())) {
-                    throw new IllegalArgumentException(couldBeARepeat("from before the handover", old));
-                }
-                earlierMeaning(client, all, listing)
-                        .map(first -> "for the %s whose close was set for %s"
-                                .formatted(first.name(), Words.time(first.closeNs())))
-                        .ifPresent(which -> {
-                            throw refusal(client, couldBeARepeat(which, old));
-                        });
-            } else if (!meant.equals(old.id().toString())) {
+            refuseUnlessMeant(client, all, old);
+            if (isInherited(client, old.name())) {
                 throw refusal(
                         client,
-                        "nothing was changed: that id is not the latest auction of this name, so this command may have"
-                                + " taken effect already. " + advice(old));
+                        ("nothing was changed: an earlier cluster may have had a %s, so that name cannot be listed again."
+                                        + " Cancel it by its id, %s, and list the lots under another name")
+                                .formatted(old.name(), old.id()));
+            }
+            if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
+                throw refusal(
+                        client,
+                        ("nothing was changed: %s is earlier than the present close at %s. If you mean to cancel"
+                                        + " every bid and close sooner, add --earlier")
+                                .formatted(Words.time(listing.closeNs()), Words.time(old.closeNs())));
+            }
+            AddedLots.objection(client, all, old, listing.lots().size()).ifPresent(why -> {
+                throw refusal(client, why);
+            });
+            if (cancel(client, old, reason)) {
+                note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
+                return;
+            }
+            // What was read above may have come from validators that heard no quorum.
+            List<AuctionInfo> now = Futures.await(client.reader().auctions());
+            AuctionInfo latest = listings(now, old.name()).getLast();
+            if (!latest.id().equals(id)) {
+                refuseUnlessMeant(client, now, latest);
             }
         }
 
-        private static String couldBeARepeat(String which, AuctionInfo old) {
-            return "nothing was changed: this command could be a repeat of one %s. %s".formatted(which, advice(old));
+        @Override
+        Optional<Digest> mayHaveCancelled(Client client, String name) {
+            List<AuctionInfo> all = Futures.await(client.reader().auctions());
+            return listings(all, name).stream()
+                    .filter(auction -> !auction.hasEnded() && means(all, auction))
+                    .map(AuctionInfo::id)
+                    .findFirst();
         }
 
-        private static String advice(AuctionInfo old) {
-            return "To postpone the %s whose close is set for %s, give --id %s"
-                    .formatted(old.name(), Words.time(old.closeNs()), old.id());
-        }
-
-        /** An earlier auction that this command may have failed to postpone: it was held, or was only cancelled. */
-        private Optional<AuctionInfo> earlierMeaning(Client client, List<AuctionInfo> all, Listing listing) {
-            List<AuctionInfo> namesakes = namesakes(all, listing);
-            for (int at = namesakes.size() - 1; at > 0; at--) {
-                AuctionInfo before = namesakes.get(at - 1);
-                AuctionInfo next = namesakes.get(at);
-                if (before.reason().isEmpty()
-                        || (before.reason().equals(reason())
-                                && !notes().of(next.id())
-                                        .map(note -> note.reason().equals(reason()))
-                                        .orElseGet(() -> hasLots(client, next, listing)))) {
-                    return Optional.of(before);
-                }
-            }
-            return Optional.empty();
-        }
-
-        private static List<AuctionInfo> namesakes(List<AuctionInfo> all, Listing listing) {
-            return all.stream()
-                    .filter(auction -> auction.name().equals(listing.name()))
-                    .toList();
-        }
-
-        private static boolean hasLots(Client client, AuctionInfo auction, Listing listing) {
-            return new Listing(listing.name(), auction.closeNs(), listing.lots())
-                    .id(client.cluster())
-                    .equals(auction.id());
+        /** A command's words name one listing for ever, so no repeat can cancel the auction that took its place. */
+        private boolean means(List<AuctionInfo> all, AuctionInfo auction) {
+            return meant == null
+                    ? listings(all, auction.name()).stream()
+                            .map(AuctionInfo::id)
+                            .allMatch(auction.id()::equals)
+                    : meant.equals(auction.id().toString());
         }
 
         /** Not a success: whoever does mean a second postponement must not think that it happened. */
-        private void refuseARepeat(Client client, Listing listing, List<Money> reserves) {
-            List<AuctionInfo> namesakes =
-                    namesakes(Futures.await(client.reader().auctions()), listing);
-            for (int at = namesakes.size() - 1; at > 0; at--) {
-                if (mayHaveListed(client, namesakes.get(at - 1), namesakes.get(at), listing, reserves)) {
-                    AuctionInfo latest = namesakes.getLast();
-                    throw refusal(
-                            client,
-                            ("nothing was changed: %s was already postponed, by what may be this same command, and %s."
-                                            + " To postpone it again, give a --close with a date")
-                                    .formatted(
-                                            latest.name(),
-                                            latest.hasEnded()
-                                                    ? "has ended since"
-                                                    : "closes at " + Words.time(latest.closeNs())));
-                }
+        private void refuseUnlessMeant(Client client, List<AuctionInfo> all, AuctionInfo latest) {
+            if (!means(all, latest)) {
+                throw refusal(
+                        client,
+                        "nothing was changed: %s, so this command could be a repeat. The latest %s %s. To postpone that one, give --id %s"
+                                .formatted(
+                                        meant == null
+                                                ? "this name has been listed more than once"
+                                                : "that id is not the latest auction of this name",
+                                        latest.name(),
+                                        latest.hasEnded() ? "has ended" : "closes at " + Words.time(latest.closeNs()),
+                                        latest.id()));
             }
         }
 
-        /**
-         * Whether this command, given before, may have put {@code made} in the place of {@code before}. If that one was
-         * cancelled already, the ledger has another reason than the command's. A salt without a note shows nothing, since
-         * another machine may have finished what this one began.
-         */
-        private boolean mayHaveListed(
-                Client client, AuctionInfo before, AuctionInfo made, Listing listing, List<Money> reserves) {
-            if (before.reason().isEmpty() || !hasLots(client, made, listing)) {
-                return false;
-            }
-            ListingNotes notes = notes();
-            return notes.of(made.id())
-                    .map(note ->
-                            (note.reason().equals(reason()) || before.reason().equals(reason()))
-                                    && note.reserves().equals(notes.digest(made.id(), reserves)))
-                    .orElse(true);
+        private static List<AuctionInfo> listings(List<AuctionInfo> all, String name) {
+            return all.stream().filter(auction -> auction.name().equals(name)).toList();
         }
     }
 

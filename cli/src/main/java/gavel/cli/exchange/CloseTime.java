@@ -21,10 +21,6 @@ final class CloseTime {
 
     private CloseTime() {}
 
-    static boolean countsFromNow(String text) {
-        return FROM_NOW.matcher(text).matches();
-    }
-
     static Instant parse(String text, Instant now) {
         Matcher span = FROM_NOW.matcher(text);
         Instant close = span.matches()

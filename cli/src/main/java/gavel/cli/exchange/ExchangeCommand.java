@@ -20,9 +20,9 @@ import picocli.CommandLine.Parameters;
             AccountOrders.Enrol.class,
             AccountOrders.Credit.class,
             AccountOrders.PayOut.class,
-            AccountOrders.Suspend.class,
-            AccountOrders.Readmit.class,
-            AccountOrders.ChangeKey.class,
+            BarOrders.Suspend.class,
+            BarOrders.Readmit.class,
+            BarOrders.ChangeKey.class,
             Books.Accounts.class,
             Books.Payouts.class,
             AuctionOrders.ListLots.class,
@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
             Ready.class,
             Books.Settlement.class,
             HandOverCommand.class,
+            RecallCommand.class,
         })
 public final class ExchangeCommand {
     @Command(

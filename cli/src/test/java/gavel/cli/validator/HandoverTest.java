@@ -104,13 +104,11 @@ class HandoverTest {
         Pass pass = Pass.sign(next, KeyFile.read(folder.resolve("exchange.key")), Times.nowNs());
         try (Network network = new Network(next)) {
             Instruction none = new Instruction.Recall(List.of());
-            assertThat(Futures.await(network.client().archive().blocks(2, 4, pass)))
+            assertThat(Futures.await(network.client().archive().blocks(2, 3, pass)))
                     .map(block ->
                             block.body().order().orElseThrow().instruction().topic())
                     .containsExactly(
-                            none.topic(),
-                            none.topic(),
-                            Instruction.HandOver.to(third).topic());
+                            none.topic(), Instruction.HandOver.to(third).topic());
         }
         assertThat(admin.ok(exchange(TRIAL, "accounts"))).contains("12.34 free");
     }

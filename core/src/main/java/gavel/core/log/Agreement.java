@@ -7,6 +7,7 @@ import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Propose;
 import gavel.core.message.LogMessage.Voted;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Order;
 import gavel.protocol.log.Block;
 import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A process votes PREPARE once in a round, for its leader's block, unless it is locked on another, or
- *       is not locked and holds a {@link Cancellations cancellation} that must come first.
+ *       is not locked and holds an {@link UrgentOrders urgent order} that must come first.
  *   <li>A quorum of those is a lock. A process that holds one from its present view, and its body, votes COMMIT.
  *   <li>A quorum of those commits the block.
  * </ol>
@@ -65,7 +66,7 @@ final class Agreement {
     private final Proofs proofs;
     private final Links links;
     private final Pool pool;
-    private final Cancellations cancellations;
+    private final UrgentOrders urgent;
     private final Views views;
     private final Consumer<Block> apply;
     private final Candidates candidates;
@@ -80,19 +81,13 @@ final class Agreement {
     private Round round;
 
     Agreement(
-            Self self,
-            Chain chain,
-            Proofs proofs,
-            Links links,
-            Pool pool,
-            Cancellations cancellations,
-            Consumer<Block> apply) {
+            Self self, Chain chain, Proofs proofs, Links links, Pool pool, UrgentOrders urgent, Consumer<Block> apply) {
         this.self = self;
         this.chain = chain;
         this.proofs = proofs;
         this.links = links;
         this.pool = pool;
-        this.cancellations = cancellations;
+        this.urgent = urgent;
         this.patience = new Patience(self, chain.ledger(), pool, proofs.view());
         this.views = new Views(self, proofs, links, pool, patience);
         this.apply = apply;
@@ -136,9 +131,9 @@ final class Agreement {
         return locks;
     }
 
-    /** Whether this process, in any boot, may have voted for a next block that would defeat the auction's cancellation. */
-    boolean mayHaveVotedAgainstCancelling(Digest auction) {
-        return candidates.anyMatch(body -> cancellations.defeats(body, auction));
+    /** Whether this process, in any boot, may have voted for a next block that would defeat this urgent order. */
+    boolean mayHaveVotedAgainst(Order order) {
+        return candidates.anyMatch(body -> urgent.defeats(body, order));
     }
 
     void onEcho(int sender, long sentNs) {
@@ -239,7 +234,7 @@ final class Agreement {
             return;
         }
         Round asked = round;
-        cancellations.body().or(pool::body).ifPresent(body -> {
+        urgent.body().or(pool::body).ifPresent(body -> {
             asked.leading = true;
             self.host().work(Host.Priority.URGENT, () -> new Candidates.Encoded(body), encoded -> {
                 asked.leading = false;
@@ -296,7 +291,7 @@ final class Agreement {
         candidates
                 .get(header.commands())
                 .filter(body -> proofs.lock().isPresent()
-                        || !(cancellations.precede(body)
+                        || !(urgent.precede(body)
                                 || body.commands().stream().anyMatch(chain.ledger()::mustWait)
                                 || body.commands().stream().anyMatch(Command::isRetired)))
                 .ifPresent(body -> {

@@ -35,7 +35,7 @@ public final class ControlLog {
     private final CatchUp catchUp;
     private final SnapshotJoin join;
     private final Backfill backfill;
-    private final Cancellations cancellations;
+    private final UrgentOrders urgent;
     private final Pool pool;
     private final OrderDesk orders;
     private final ReadBarrier reads;
@@ -61,12 +61,12 @@ public final class ControlLog {
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
         this.join = new SnapshotJoin(self, replica, this::joined);
         this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints);
-        this.cancellations = new Cancellations(self.store(), replica.ledger());
+        this.urgent = new UrgentOrders(self.store(), replica.ledger());
         this.pool = new Pool(self, replica.ledger(), this::leader, this::onPooled);
         this.orders = new OrderDesk(self, replica.ledger(), archive, pool, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
-                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, cancellations, this::apply))
+                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
                 : Optional.empty();
         adopt(List.of(), () -> {});
         self.repeat(Timing.TICK, this::tick);
@@ -114,17 +114,20 @@ public final class ControlLog {
     }
 
     /**
-     * Takes a verified cancellation, also with no quorum and during recovery. It replies true once one for that auction is
-     * on this disk, if this process has voted for no block that could defeat it, and so never will.
+     * Takes a verified order that {@linkplain gavel.protocol.ledger.Instruction#isUrgent is urgent}, also with no quorum and
+     * during recovery. It replies true once that is on this disk, if this process has voted for no block that could defeat
+     * it, and so never will.
      */
-    public void holdCancellation(Order order, Consumer<Boolean> reply) {
-        Digest auction = Cancellations.target(order).orElseThrow();
-        cancellations.offer(order);
+    public void hold(Order order, Consumer<Boolean> reply) {
+        if (order.isRetired()) {
+            reply.accept(false);
+            return;
+        }
+        urgent.offer(order);
         pool.submit(order);
-        boolean holds = cancellations.holds(auction)
-                && agreement
-                        .filter(it -> !it.mayHaveVotedAgainstCancelling(auction))
-                        .isPresent();
+        boolean holds = urgent.covers(order)
+                && !urgent.isPartlyLate(order)
+                && agreement.filter(it -> !it.mayHaveVotedAgainst(order)).isPresent();
         self.store().afterSync(() -> reply.accept(holds));
     }
 
@@ -224,7 +227,7 @@ public final class ControlLog {
         catchUp.tick();
         join.tick();
         // The pool lacks them after a restart, and may have had no room.
-        cancellations.all().forEach(pool::submit);
+        urgent.all().forEach(pool::submit);
         pool.tick();
         reads.tick();
         checkpoints.tick();
@@ -232,9 +235,9 @@ public final class ControlLog {
         return true;
     }
 
-    /** A cancellation is held however it came, so that one validator that has it is enough to spread it. */
+    /** An urgent order is held however it came, so that one validator that has it is enough to spread it. */
     private void onPooled(Command command) {
-        cancellations.offer(command);
+        urgent.offer(command);
         advanceSoon();
     }
 
@@ -257,7 +260,7 @@ public final class ControlLog {
     private void moved() {
         agreement.ifPresent(Agreement::onBlock);
         pool.onBlock();
-        cancellations.dropSpent();
+        urgent.dropSpent();
         orders.onBlock();
         advanceSoon();
         onChange.run();

@@ -61,6 +61,10 @@ final class OrderDesk {
 
     void order(Order order, Consumer<OrderReply> reply) {
         Cluster cluster = self.cluster();
+        if (order.isRetired()) {
+            reply.accept(refusal(Refusal.RETIRED));
+            return;
+        }
         // The API has charged the order to its connection.
         if (!checking.run(
                 self.peer(), () -> 0, () -> Pool.check(cluster, order), size -> checked(order, size, reply))) {

@@ -26,7 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class CancellationsTest {
     private final Market market = new Market(TestCluster.of(7, 5, 1));
     private final LogNet net = new LogNet(market.keys);
-    private final Order cancel = market.order(new Instruction.Cancel(market.id("day"), "Grid fault"));
+    private final Order cancel = market.order(1, new Instruction.Cancel(market.id("day"), "Grid fault"));
 
     @BeforeEach
     void list() {
@@ -89,7 +89,7 @@ class CancellationsTest {
                 market.keys.cluster(),
                 market.keys.exchange(),
                 Duration.ofHours(1).toNanos(),
-                Instruction.Drop.cancellations(market.id("day")));
+                new Order.After(1, Instruction.Drop.cancellations(market.id("day"))));
         net.log(1).submit(drop);
         net.msUntilHeight(2);
         net.log(1).submit(signedAt(height, drop.issuedNs() + aheadS * 1_000_000_000L));
@@ -143,7 +143,7 @@ class CancellationsTest {
                 cancel.issuedNs(),
                 new Order.After(2, cancel.instruction()));
         List<Boolean> held = new ArrayList<>();
-        IntStream.of(5, 6, 7).forEach(validator -> net.log(validator).holdCancellation(fresh, held::add));
+        IntStream.of(5, 6, 7).forEach(validator -> net.log(validator).hold(fresh, held::add));
         net.msUntil(() -> held.size() == 3);
         assertThat(held).containsOnly(true);
 
@@ -215,7 +215,7 @@ class CancellationsTest {
 
     private List<Boolean> hold(Order order, int... validators) {
         List<Boolean> replies = new ArrayList<>();
-        IntStream.of(validators).forEach(validator -> net.log(validator).holdCancellation(order, replies::add));
+        IntStream.of(validators).forEach(validator -> net.log(validator).hold(order, replies::add));
         net.msUntil(() -> replies.size() == validators.length);
         return replies;
     }

@@ -7,10 +7,7 @@ import static gavel.core.log.Market.payOut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import gavel.core.Agenda;
-import gavel.core.NetworkedHost;
 import gavel.core.TestCluster;
-import gavel.core.VirtualHost;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
@@ -31,18 +28,17 @@ import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
 import gavel.protocol.log.Chain;
 import gavel.protocol.log.Commit;
+import gavel.protocol.log.InheritedNames;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
     private static final TestCluster KEYS = TestCluster.of(3, 2, 2);
@@ -193,7 +189,7 @@ class LedgerTest {
         heir.apply(List.of(next.order(Instruction.HandOver.to(next.next(1).cluster))));
         Ledger restored = new Ledger(next.cluster);
         restored.restore(Snapshot.of(heir.snapshot().pages()));
-        assertThat(List.of("day", "night")).map(restored::hasInheritedName).containsExactly(true, false);
+        assertThat(List.of("day", "night")).map(restored::mayHaveInheritedName).containsExactly(true, false);
     }
 
     @Test
@@ -202,41 +198,73 @@ class LedgerTest {
         endOneDay(next);
         List<Order> orders = new ArrayList<>(List.of(next.order(credit("early", "alice", 1))));
         inheritance(market, ledger).forEach(page -> orders.add(next.order(page)));
-        LogArchive archive =
-                new LogArchive(new NetworkedHost(new Agenda(), new Random(1), VirtualHost.emptyDisk(), (_, _) -> {}));
         Chain heir = new Chain(next.cluster);
-        LoggedNames names = new LoggedNames();
+        InheritedNames names = new InheritedNames();
+        List<Optional<List<String>>> found = new ArrayList<>();
         for (Order order : orders) {
-            assertThat(names.readFrom(archive)).isEmpty();
             Body body = new Body(List.of(new Command.OrderV1(order)));
             BlockHeader header = heir.next(body, body.digest()).orElseThrow();
             Block block = new Block(new Commit(0, header, KEYS.certify(header.digest(), 1)), body);
             heir.apply(block);
-            archive.put(block);
+            found.add(names.after(block));
         }
-        assertThat(heir.ledger().mayLackInheritedNames()).isTrue();
-        assertThat(names.readFrom(archive)).contains(Set.of("day"));
+        assertThat(found).containsExactly(Optional.empty(), Optional.of(List.of("day")));
+        assertThat(heir.ledger().judge(next.order(next.list("night"))))
+                .isEqualTo(new Outcome.Refused(Refusal.NAMES_UNKNOWN, ""));
     }
 
     @Test
-    void andHandsThemOnOnceTheyAreRecalled() {
-        Ledger heir = heirAfterRecalls(List.of(List.of(), List.of("day"), List.of(), List.of("night")));
-        assertThat(List.of("day", "night")).map(heir::hasInheritedName).containsExactly(true, false);
+    void anHeirRefusesItsPredecessorsAuctionNames() {
+        Market next = market.next(1);
+        assertRefusesOnlyDay(next, heirOfOneDay(next, order -> order));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an older log must lead to the checkpoints that it had, so its last one holds no names",
-            withExceptions = AssertionError.class)
-    void alsoIfAnEarlierReleaseMakesThatHandoverToo() {
-        assertThat(heirAfterRecalls(List.of()).hasInheritedName("day")).isTrue();
+    void soDoesTheHeirOfOneThatHadThemRecalled() {
+        Market third = market.next(1).next(1);
+        assertRefusesOnlyDay(third, heirAfter(new Instruction.Recall(List.of("day"))));
     }
 
-    private Ledger heirAfterRecalls(List<List<String>> recalls) {
+    @Test
+    void afterTwoHandoversByAnEarlierReleaseNothingIsListedUntilTheNamesAreRecalled() {
+        Market third = market.next(1).next(1);
+        Ledger heir = heirAfter();
+        assertThat(heir.mayHaveInheritedName("day")).isTrue();
+        assertThat(heir.judge(third.order(third.list("day"))))
+                .isEqualTo(new Outcome.Refused(Refusal.NAMES_UNKNOWN, ""));
+
+        heir.apply(List.of(third.order(new Instruction.Recall(List.of("day")))));
+        assertRefusesOnlyDay(third, heir);
+        assertThat(heir.judge(third.order(new Instruction.Recall(List.of("day")))))
+                .isEqualTo(new Outcome.Repeated());
+
+        heir.apply(List.of(third.order(Instruction.HandOver.to(third.next(1).cluster))));
+        Ledger restored = new Ledger(third.cluster);
+        restored.restore(Snapshot.of(heir.snapshot().pages()));
+        assertThat(List.of("day", "night")).map(restored::mayHaveInheritedName).containsExactly(true, false);
+    }
+
+    @Test
+    void aRecallOfAnEarlierReleaseStillGivesNamesOnlyOnce() {
+        Market next = market.next(1);
+        Ledger heir = heirOfOneDay(next, Command.OrderV1::new);
+        Stream.of(List.of("day"), List.of("night"))
+                .forEach(names -> heir.apply(List.of(next.order(new Instruction.RecallV1(names)))));
+        assertRefusesOnlyDay(next, heir);
+    }
+
+    private static void assertRefusesOnlyDay(Market exchange, Ledger heir) {
+        assertThat(heir.judge(exchange.order(exchange.list("day"))))
+                .isEqualTo(new Outcome.Refused(Refusal.INHERITED_NAME, "day"));
+        assertThat(heir.judge(exchange.order(exchange.list("night")))).isInstanceOf(Outcome.Listed.class);
+    }
+
+    /** The third cluster, where the second took over under 2.0.0 and then had these orders. */
+    private Ledger heirAfter(Instruction... orders) {
         Market second = market.next(1);
         Market third = second.next(1);
         Ledger between = heirOfOneDay(second, Command.OrderV1::new);
-        recalls.forEach(names -> between.apply(List.of(second.order(new Instruction.Recall(names)))));
+        Stream.of(orders).forEach(order -> between.apply(List.of(second.order(order))));
         between.apply(List.of(second.order(Instruction.HandOver.to(third.cluster))));
         Ledger heir = new Ledger(third.cluster);
         inheritance(second, between).forEach(page -> heir.apply(List.of(third.order(page))));
@@ -252,7 +280,7 @@ class LedgerTest {
     }
 
     private void endOneDay(Market next) {
-        list("day");
+        order(new Instruction.ListAuctionV1(market.list("day")));
         close("day");
         apply(market.settle("day", "alice", 5));
         order(Instruction.HandOver.to(next.cluster));

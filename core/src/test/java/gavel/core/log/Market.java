@@ -89,7 +89,21 @@ final class Market {
                 new TestCluster(new Cluster(roster, cluster.key()), keys.identities(), keys.shares(), keys.exchange()));
     }
 
-    Order order(Order.Content content) {
+    /** Nothing overtakes it, as if it were signed just before its block. */
+    Order order(Instruction instruction) {
+        return order(Long.MAX_VALUE, instruction);
+    }
+
+    Order order(long height, Instruction instruction) {
+        return sign(new Order.After(height, instruction));
+    }
+
+    /** As releases up to 2.0.0 signed it. */
+    Order datedOrder(Instruction instruction) {
+        return sign(instruction);
+    }
+
+    private Order sign(Order.Content content) {
         return Order.sign(cluster, keys.exchange(), ++issuedNs, content);
     }
 

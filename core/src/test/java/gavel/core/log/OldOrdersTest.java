@@ -30,9 +30,9 @@ class OldOrdersTest {
         Stream.of(
                         Market.enrol("alice", 1),
                         Market.credit("in", "alice", 100),
-                        market.list("day"),
+                        new Instruction.ListAuctionV1(market.list("day")),
                         new Instruction.PayOutV1("out", NINETY))
-                .forEach(instruction -> ledger.apply(List.of(new Command.OrderV1(market.order(instruction)))));
+                .forEach(instruction -> ledger.apply(List.of(new Command.OrderV1(market.datedOrder(instruction)))));
         ledger.apply(List.of(market.close("day", 0)));
         ledger.apply(List.of(market.settle("day", "alice", 60)));
     }
@@ -41,14 +41,15 @@ class OldOrdersTest {
     void aPayoutAndAHandoverReplayToTheSameCheckpoint() {
         Instruction.RosterV1 next = unnamed(2);
         Market heir = market.with(new Roster(next.name(), 2, next.threshold(), 1, next.exchange(), next.members()));
-        ledger.apply(List.of(new Command.OrderV1(market.order(new Instruction.HandOverV1(next, heir.cluster.key())))));
+        ledger.apply(
+                List.of(new Command.OrderV1(market.datedOrder(new Instruction.HandOverV1(next, heir.cluster.key())))));
         List<byte[]> pages = ledger.snapshot().pages();
         Checkpoint last = Checkpoint.of(ledger.snapshot(), Digest.ZERO, pages);
         assertThat(last.statement()).hasToString("a9dd061cc1a783b82ae7516eaf3e4e35ba07b52ef3979bf8c2e97c487b1a6e45");
 
         var certified = new CertifiedCheckpoint(last, market.keys.certify(last.statement(), 1));
-        Order inherit =
-                heir.order(new Instruction.InheritV1(unnamed(1), market.cluster.key(), certified, 0, pages.getFirst()));
+        Order inherit = heir.datedOrder(
+                new Instruction.InheritV1(unnamed(1), market.cluster.key(), certified, 0, pages.getFirst()));
         assertThat(inherit.subject()).hasToString("769d44e15b0af45d545a02cfc6f8f2f3216d8465c40c519cca1da33e87bdbdbe");
         Ledger inherited = new Ledger(heir.cluster);
         inherited.apply(List.of(inherit));

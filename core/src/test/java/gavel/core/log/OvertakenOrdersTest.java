@@ -18,7 +18,6 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.OrderReply;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt waits somewhere while its repeat and further orders are decided, and is logged last. */
 class OvertakenOrdersTest {
@@ -133,7 +131,8 @@ class OvertakenOrdersTest {
                         new Instruction.ChangeKey("alice", key(4)))
                 .map(instruction -> sign(signer, instruction))
                 .toList();
-        assertThat(together.reversed().stream().map(this::log)).containsOnly(new Outcome.Applied());
+        assertThat(together.reversed().stream().map(this::log))
+                .noneMatch(outcome -> outcome.isRepeat() || outcome instanceof Outcome.Refused);
     }
 
     @Test
@@ -144,16 +143,19 @@ class OvertakenOrdersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an order of 2.0.0 has only its date, so this is the very order of an exchange that cancels later",
-            withExceptions = AssertionError.class)
-    void aCancellationWithOnlyTheDateOfAFastClockDoesNotOutliveItsRefusedRepeat() {
-        give(market.list("day"));
-        Order onTime = market.order(new Instruction.Cancel(market.id("day"), "storm"));
-        long fastNs = onTime.issuedNs() + Duration.ofMinutes(5).toNanos();
-        Order attempt = Order.sign(market.cluster, KEYS.exchange(), fastNs, onTime.content());
-        give(Instruction.Drop.cancellations(market.id("day")));
-        assertThat(log(attempt)).isEqualTo(OVERTAKEN);
+    void anOrderWithOnlyADateIsRefusedAndNoValidatorProposesOrHoldsIt() {
+        LogNet net = new LogNet(KEYS);
+        net.log(1).submit(market.order(market.list("day")));
+        net.msUntilHeight(1);
+        Order dated = market.datedOrder(new Instruction.Cancel(market.id("day"), "storm"));
+        List<Object> replies = new ArrayList<>();
+        net.log(1).order(dated, reply -> replies.add(reply.outcome()));
+        net.logs().forEach(log -> log.hold(dated, replies::add));
+        net.runMs(5000);
+        assertThat(replies).containsExactly(new Outcome.Refused(Refusal.RETIRED, ""), false, false, false, false);
+        net.log(1).submit(market.order(enrol("alice", 1)));
+        net.msUntilHeight(2);
+        assertThat(net.log(1).ledger().auction(market.id("day"))).isPresent();
     }
 
     @Test
@@ -178,8 +180,12 @@ class OvertakenOrdersTest {
     @Test
     void aLogOfAnEarlierReleaseKeepsItsOutcomesAndItsSnapshot() {
         ledger = new Ledger(market.cluster);
-        Order attempt = market.order(SUSPEND);
-        Stream.of(market.order(enrol("alice", 1)), market.order(READMIT), attempt, market.order(market.list("day")))
+        Order attempt = market.datedOrder(new Instruction.SuspendV1("alice", true));
+        Stream.of(
+                        market.datedOrder(enrol("alice", 1)),
+                        market.datedOrder(new Instruction.SuspendV1("alice", false)),
+                        attempt,
+                        market.datedOrder(new Instruction.ListAuctionV1(market.list("day"))))
                 .forEach(order -> ledger.apply(List.of(new Command.OrderV1(order))));
         settleAndRestart("day");
         assertThat(ledger.decided(attempt).orElseThrow().outcome()).isEqualTo(new Outcome.Applied());
@@ -192,7 +198,7 @@ class OvertakenOrdersTest {
         net.log(2).submit(market.order(enrol("alice", 1)));
         net.msUntilHeight(1);
         net.lose = packet -> packet.from().validator() == 1 || packet.to().validator() == 1;
-        Order attempt = market.order(SUSPEND);
+        Order attempt = market.order(1, SUSPEND);
         List<OrderReply> replies = new ArrayList<>();
         net.log(1).order(attempt, replies::add);
         for (Order later : List.of(market.order(SUSPEND), market.order(READMIT))) {
@@ -227,13 +233,13 @@ class OvertakenOrdersTest {
     void nobodyClaimsToHoldACancellationThatWasOvertaken() {
         LogNet net = new LogNet(KEYS);
         Instruction cancel = new Instruction.Cancel(market.id("day"), "too soon");
-        Order attempt = market.order(cancel);
+        Order attempt = market.order(0, cancel);
         net.log(2).submit(market.order(cancel));
         net.msUntilHeight(1);
         net.log(2).submit(market.order(market.list("day")));
         net.msUntilHeight(2);
         List<Boolean> holds = new ArrayList<>();
-        net.log(1).holdCancellation(attempt, holds::add);
+        net.log(1).hold(attempt, holds::add);
         net.msUntilHeight(3);
         assertThat(holds).containsExactly(false);
         assertThat(net.log(1).ledger().auction(market.id("day"))).isPresent();
@@ -254,8 +260,8 @@ class OvertakenOrdersTest {
     private Order sign(Signer signer, Instruction instruction) {
         Order.After after = new Order.After(ledger.height(), instruction);
         return switch (signer) {
-            case WITH_A_DATE_ALONE -> market.order(instruction);
-            case WITH_THE_HEIGHT -> market.order(after);
+            case WITH_A_DATE_ALONE -> market.datedOrder(instruction);
+            case WITH_THE_HEIGHT -> market.order(ledger.height(), instruction);
             case WITH_THE_HEIGHT_AND_A_FAST_CLOCK -> Order.sign(market.cluster, KEYS.exchange(), Long.MAX_VALUE, after);
         };
     }

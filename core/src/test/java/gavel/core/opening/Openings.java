@@ -154,7 +154,7 @@ final class Openings {
     }
 
     void order(Instruction instruction) {
-        log(Order.sign(day.cluster, day.exchange, 1, instruction));
+        log(Order.sign(day.cluster, day.exchange, 1, new Order.After(Long.MAX_VALUE, instruction)));
     }
 
     void runToClose() {

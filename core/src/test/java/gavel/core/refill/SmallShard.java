@@ -177,7 +177,8 @@ final class SmallShard {
     }
 
     void order(Instruction instruction) {
-        Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), instruction);
+        Order order = Order.sign(
+                KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), new Order.After(Long.MAX_VALUE, instruction));
         validators.forEach((_, validator) -> validator.log().submit(order));
         agenda.runFor(Duration.ofSeconds(1));
     }

@@ -82,7 +82,7 @@ public final class Api implements AutoCloseable {
                 post(Urls.ORDERS, new OrderRoute(backend)::order),
                 get(Urls.HEIGHT, exchange::height),
                 get(Urls.CANCELLATIONS, exchange::latestCommit),
-                post(Urls.CANCELLATIONS, exchange::cancellation),
+                post(Urls.CANCELLATIONS, exchange::hold),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),
                 get(Urls.OPENAPI, request -> request.replyFile("application/yaml", DESCRIPTION)));

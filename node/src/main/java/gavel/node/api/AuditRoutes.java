@@ -2,7 +2,6 @@ package gavel.node.api;
 
 import gavel.core.lane.LaneStore;
 import gavel.core.log.LogArchive;
-import gavel.core.log.LoggedNames;
 import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.lane.BatchId;
@@ -10,8 +9,6 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -25,7 +22,6 @@ final class AuditRoutes {
     private final Backend backend;
     private final AuctionRoutes auctions;
     private final AccountRoutes accounts;
-    private final LoggedNames loggedNames = new LoggedNames();
 
     AuditRoutes(Backend backend, AuctionRoutes auctions, AccountRoutes accounts) {
         this.backend = backend;
@@ -81,21 +77,10 @@ final class AuditRoutes {
 
     void inheritedName(Request request) {
         String name = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
-        CurrentLedger.read(backend, request, () -> {
-            Function<Set<String>, Replies.InheritedName> answer = all -> new Replies.InheritedName(all.contains(name));
-            if (backend.ledger().mayLackInheritedNames()) {
-                loggedNames
-                        .known()
-                        .map(answer)
-                        .ifPresentOrElse(
-                                request::reply,
-                                () -> read(
-                                        request,
-                                        () -> loggedNames.readFrom(log()).map(answer)));
-            } else {
-                request.reply(new Replies.InheritedName(backend.ledger().hasInheritedName(name)));
-            }
-        });
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.InheritedName(backend.ledger().mayHaveInheritedName(name))));
     }
 
     void checkpoint(Request request) {

@@ -5,19 +5,16 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.wire.Digest;
-import gavel.wire.Wire;
 import java.util.Optional;
 
-/** What tells the exchange where its cancellations, listings and payouts stand. */
+/** What tells the exchange where its urgent orders, listings and payouts stand. */
 final class ExchangeRoutes {
-    private static final int CANCELLATION_BYTES = 1024;
+    private static final int URGENT_BYTES = 1024;
 
     private final Backend backend;
     private final AccountRoutes accounts;
-    private final Bodies cancellations = new Bodies(
-            CANCELLATION_BYTES,
-            "a cancellation has at most " + CANCELLATION_BYTES + " bytes",
-            1024 * CANCELLATION_BYTES);
+    private final Bodies urgent =
+            new Bodies(URGENT_BYTES, "an urgent order has at most " + URGENT_BYTES + " bytes", 1024 * URGENT_BYTES);
 
     ExchangeRoutes(Backend backend, AccountRoutes accounts) {
         this.backend = backend;
@@ -25,17 +22,17 @@ final class ExchangeRoutes {
     }
 
     /** A process that still recovers takes one too, since it may be the one that brings the quorum back. */
-    void cancellation(Request request) {
-        cancellations.read(request, body -> {
-            Order order = Request.parse("the order", () -> Wire.decode(Order.class, body));
-            if (!(order.instruction() instanceof Instruction.Cancel) || !order.verify(backend.cluster())) {
-                throw new Problem(Problem.Kind.MALFORMED, "it is not a cancellation signed by this cluster's exchange");
+    void hold(Request request) {
+        urgent.read(request, body -> {
+            Order order = OrderRoute.decodeCurrent(body);
+            if (!order.instruction().isUrgent() || !order.verify(backend.cluster())) {
+                throw new Problem(
+                        Problem.Kind.MALFORMED,
+                        "it is not a cancellation, suspension or revocation signed by this cluster's exchange");
             }
             request.on(
                     backend.core(),
-                    () -> backend.validator()
-                            .log()
-                            .holdCancellation(order, holds -> request.reply(new Replies.Holding(holds))));
+                    () -> backend.validator().log().hold(order, holds -> request.reply(new Replies.Holding(holds))));
         });
     }
 

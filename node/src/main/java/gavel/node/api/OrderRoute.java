@@ -39,7 +39,7 @@ final class OrderRoute {
 
     private void check(Request request, byte[] body) {
         if (Order.isSigned(backend.cluster(), body)) {
-            Order order = decode(body);
+            Order order = decodeCurrent(body);
             backend.onCore(request, () -> backend.validator().log().order(order, request::reply));
             return;
         }
@@ -47,6 +47,15 @@ final class OrderRoute {
             var _ = decode(body);
         }
         request.reply(new OrderReply(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""), Optional.empty()));
+    }
+
+    /** A retired order gets a problem and no refusal, since the program that sent it could not decode that one. */
+    static Order decodeCurrent(byte[] body) {
+        Order order = decode(body);
+        if (order.isRetired()) {
+            throw new Problem(Problem.Kind.MALFORMED, Refusal.RETIRED.explanation());
+        }
+        return order;
     }
 
     private static Order decode(byte[] body) {

@@ -415,7 +415,7 @@ paths:
   /v1/cancellations:
     get:
       operationId: latestCommit
-      summary: The latest block that this process can prove, whose height a cancellation names when there is no quorum
+      summary: The latest block that this process can prove, whose height an urgent order names when there is no quorum
       responses:
         "200":
           description: Empty if it knows of none. The log may be longer.
@@ -425,15 +425,15 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: holdCancellation
-      summary: Have this process of the first shard hold a cancellation, with or without a quorum
+      summary: Have this process of the first shard hold a cancellation, a suspension or a revocation, with or without a quorum
       requestBody:
         required: true
-        description: An `Order` that cancels an auction.
+        description: An `Order` of one of those kinds.
         content:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
-          description: Whether it is on this disk, ahead of any vote here that could close the auction or overtake it.
+          description: Whether it is on this disk, ahead of any vote here that could make it too late or overtake it.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Holding"}}
             application/vnd.gavel.wire: {}
@@ -955,7 +955,10 @@ components:
         - {$ref: "#/components/schemas/Instruction.Enrol"}
         - {$ref: "#/components/schemas/Instruction.Credit"}
         - {$ref: "#/components/schemas/Instruction.ListAuction"}
+        - {$ref: "#/components/schemas/Instruction.ListAuctionV1"}
         - {$ref: "#/components/schemas/Instruction.Suspend"}
+        - {$ref: "#/components/schemas/Instruction.SuspendV1"}
+        - {$ref: "#/components/schemas/Instruction.Revoke"}
         - {$ref: "#/components/schemas/Instruction.ChangeKey"}
         - {$ref: "#/components/schemas/Instruction.PayOut"}
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
@@ -964,6 +967,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
         - {$ref: "#/components/schemas/Instruction.Recall"}
+        - {$ref: "#/components/schemas/Instruction.RecallV1"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
       discriminator:
@@ -972,7 +976,10 @@ components:
           enrol: "#/components/schemas/Instruction.Enrol"
           credit: "#/components/schemas/Instruction.Credit"
           list_auction: "#/components/schemas/Instruction.ListAuction"
+          list_auction_v1: "#/components/schemas/Instruction.ListAuctionV1"
           suspend: "#/components/schemas/Instruction.Suspend"
+          suspend_v1: "#/components/schemas/Instruction.SuspendV1"
+          revoke: "#/components/schemas/Instruction.Revoke"
           change_key: "#/components/schemas/Instruction.ChangeKey"
           pay_out: "#/components/schemas/Instruction.PayOut"
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
@@ -981,6 +988,7 @@ components:
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
           recall: "#/components/schemas/Instruction.Recall"
+          recall_v1: "#/components/schemas/Instruction.RecallV1"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
     Instruction.Cancel:
@@ -1064,6 +1072,13 @@ components:
         type: {type: string, enum: [list_auction]}
         listing: {$ref: "#/components/schemas/Listing"}
         reserves: {type: array, items: {$ref: "#/components/schemas/Ciphertext"}}
+    Instruction.ListAuctionV1:
+      type: object
+      required: [type, listing, reserves]
+      properties:
+        type: {type: string, enum: [list_auction_v1]}
+        listing: {$ref: "#/components/schemas/Listing"}
+        reserves: {type: array, items: {$ref: "#/components/schemas/Ciphertext"}}
     Instruction.PayOut:
       type: object
       required: [type, reference, transfers]
@@ -1084,6 +1099,19 @@ components:
       properties:
         type: {type: string, enum: [recall]}
         auctions: {type: array, items: {type: string}}
+    Instruction.RecallV1:
+      type: object
+      required: [type, auctions]
+      properties:
+        type: {type: string, enum: [recall_v1]}
+        auctions: {type: array, items: {type: string}}
+    Instruction.Revoke:
+      type: object
+      required: [type, account, replacement]
+      properties:
+        type: {type: string, enum: [revoke]}
+        account: {type: string}
+        replacement: {$ref: "#/components/schemas/VerifyingKey"}
     Instruction.RosterV1:
       type: object
       required: [name, epoch, threshold, shards, exchange, members]
@@ -1099,6 +1127,13 @@ components:
       required: [type, account, suspended]
       properties:
         type: {type: string, enum: [suspend]}
+        account: {type: string}
+        suspended: {type: boolean}
+    Instruction.SuspendV1:
+      type: object
+      required: [type, account, suspended]
+      properties:
+        type: {type: string, enum: [suspend_v1]}
         account: {type: string}
         suspended: {type: boolean}
     Instruction.Transfer:
@@ -1194,7 +1229,10 @@ components:
         - {$ref: "#/components/schemas/Instruction.Enrol"}
         - {$ref: "#/components/schemas/Instruction.Credit"}
         - {$ref: "#/components/schemas/Instruction.ListAuction"}
+        - {$ref: "#/components/schemas/Instruction.ListAuctionV1"}
         - {$ref: "#/components/schemas/Instruction.Suspend"}
+        - {$ref: "#/components/schemas/Instruction.SuspendV1"}
+        - {$ref: "#/components/schemas/Instruction.Revoke"}
         - {$ref: "#/components/schemas/Instruction.ChangeKey"}
         - {$ref: "#/components/schemas/Instruction.PayOut"}
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
@@ -1203,6 +1241,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
         - {$ref: "#/components/schemas/Instruction.Recall"}
+        - {$ref: "#/components/schemas/Instruction.RecallV1"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
         - {$ref: "#/components/schemas/Order.After"}
@@ -1212,7 +1251,10 @@ components:
           enrol: "#/components/schemas/Instruction.Enrol"
           credit: "#/components/schemas/Instruction.Credit"
           list_auction: "#/components/schemas/Instruction.ListAuction"
+          list_auction_v1: "#/components/schemas/Instruction.ListAuctionV1"
           suspend: "#/components/schemas/Instruction.Suspend"
+          suspend_v1: "#/components/schemas/Instruction.SuspendV1"
+          revoke: "#/components/schemas/Instruction.Revoke"
           change_key: "#/components/schemas/Instruction.ChangeKey"
           pay_out: "#/components/schemas/Instruction.PayOut"
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
@@ -1221,6 +1263,7 @@ components:
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
           recall: "#/components/schemas/Instruction.Recall"
+          recall_v1: "#/components/schemas/Instruction.RecallV1"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
           after: "#/components/schemas/Order.After"
@@ -1237,6 +1280,7 @@ components:
         - {$ref: "#/components/schemas/Outcome.Listed"}
         - {$ref: "#/components/schemas/Outcome.Cancelled"}
         - {$ref: "#/components/schemas/Outcome.Refused"}
+        - {$ref: "#/components/schemas/Outcome.Barred"}
       discriminator:
         propertyName: type
         mapping:
@@ -1245,11 +1289,20 @@ components:
           listed: "#/components/schemas/Outcome.Listed"
           cancelled: "#/components/schemas/Outcome.Cancelled"
           refused: "#/components/schemas/Outcome.Refused"
+          barred: "#/components/schemas/Outcome.Barred"
     Outcome.Applied:
       type: object
       required: [type]
       properties:
         type: {type: string, enum: [applied]}
+    Outcome.Barred:
+      type: object
+      required: [type, repeated, reached, missed]
+      properties:
+        type: {type: string, enum: [barred]}
+        repeated: {type: boolean}
+        reached: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        missed: {type: array, items: {$ref: "#/components/schemas/Digest"}}
     Outcome.Cancelled:
       type: object
       required: [type, auction, reason]
@@ -1401,7 +1454,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown]
     Replies.Auctions:
       type: object
       required: [auctions]

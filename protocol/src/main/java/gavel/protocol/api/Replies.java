@@ -89,7 +89,7 @@ public final class Replies {
     /** The latest that a process knows of, with or without a quorum. The log has at least that many blocks. */
     public record LatestCommit(Optional<Commit> commit) {}
 
-    /** Whether the validator has a cancellation on its disk, and has given no vote that could defeat it. */
+    /** Whether the validator has an urgent order on its disk, and has given no vote that could defeat it. */
     public record Holding(boolean holds) {}
 
     /** The digest of an unsettled auction's listing with its sealed reserves. */

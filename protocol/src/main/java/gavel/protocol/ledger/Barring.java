@@ -67,11 +67,6 @@ final class Barring {
      */
     private boolean isInTime(Auction auction) {
         long closeNs = auction.listing().closeNs();
-        return auction.hasLines()
-                && issuedNs < closeNs
-                && ledger.unsettled().stream()
-                        .noneMatch(other -> other.listing().closeNs() == closeNs && other.hasCuts())
-                && ledger.ended().stream()
-                        .noneMatch(other -> other.closeNs() == closeNs && other.stage() == Stage.SETTLED);
+        return auction.hasLines() && issuedNs < closeNs && !ledger.hasCutAnAuction(other -> other == closeNs);
     }
 }

@@ -46,16 +46,22 @@ public sealed interface Instruction extends Order.Content {
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
-            case Recall _ -> TOPIC.hash("recall");
+            case Recall _, RecallV1 _ -> TOPIC.hash("recall");
             case Inherit inherit -> TOPIC.hash("inheritance", inherit.page());
             case InheritV1 inherit -> inherit.current().topic();
         };
+    }
+
+    /** Whether it races an auction's cuts, so that validators hold it and put it first. */
+    default boolean isUrgent() {
+        return this instanceof Cancel || this instanceof Revoke || (this instanceof Suspend it && it.suspended());
     }
 
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
     default boolean isRetired() {
         return this instanceof ListAuctionV1
                 || this instanceof SuspendV1
+                || this instanceof RecallV1
                 || this instanceof PayOutV1
                 || this instanceof HandOverV1
                 || this instanceof InheritV1;
@@ -132,7 +138,19 @@ public sealed interface Instruction extends Order.Content {
 
     /** A {@link ListAuction} as logs up to 3.0.0 have it. The auction's bids are chains of changes, and not lines. */
     @Tag(3)
-    record ListAuctionV1(ListAuction current) implements Instruction {}
+    record ListAuctionV1(Listing listing, List<Ciphertext> reserves) implements Instruction {
+        public ListAuctionV1 {
+            reserves = new ListAuction(listing, reserves).reserves();
+        }
+
+        public ListAuctionV1(ListAuction terms) {
+            this(terms.listing(), terms.reserves());
+        }
+
+        public ListAuction current() {
+            return new ListAuction(listing, reserves);
+        }
+    }
 
     /** A {@link Suspend} as logs up to 3.0.0 have it. It reaches no auction that is listed already. */
     @Tag(4)
@@ -245,11 +263,19 @@ public sealed interface Instruction extends Order.Content {
         }
     }
 
-    /**
-     * Gives the names of its predecessor's auctions to a ledger that holds none, so that it can hand them on. Any other
-     * ledger calls it a repeat, so an empty list asks whether they are needed.
-     */
+    /** A {@link Recall} as logs of 3.0.0 have it. It only gives names to a ledger that holds none. */
     @Tag(15)
+    record RecallV1(List<String> auctions) implements Instruction {
+        public RecallV1 {
+            auctions = new Recall(auctions).auctions();
+        }
+    }
+
+    /**
+     * Gives the names of all earlier clusters' auctions, oldest first, to a ledger that may lack some, since a handover by a
+     * release up to 2.0.0 passed on none. It adds to those that the ledger has.
+     */
+    @Tag(19)
     record Recall(List<String> auctions) implements Instruction {
         public Recall {
             if (auctions.size() > Ledger.MAX_AUCTIONS) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -122,6 +123,19 @@ public final class Ledger {
         return accounts.isRevoked(key);
     }
 
+    /** Whether an auction that closes after this time has a cut, or is settled. */
+    public boolean hasCutAnAuctionAfter(long timeNs) {
+        return hasCutAnAuction(closeNs -> closeNs > timeNs);
+    }
+
+    boolean hasCutAnAuction(LongPredicate closeNs) {
+        return unsettled.values().stream()
+                        .anyMatch(auction -> auction.hasCuts()
+                                && closeNs.test(auction.listing().closeNs()))
+                || endedInOrder.stream()
+                        .anyMatch(over -> over.stage() == Stage.SETTLED && closeNs.test(over.closeNs()));
+    }
+
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */
     public Optional<Auction> lastSettled() {
         return Optional.ofNullable(lastSettled);
@@ -169,14 +183,9 @@ public final class Ledger {
         return succession.awaitsInheritance();
     }
 
-    /** Whether an earlier cluster had an auction of this name. A handover before the upgrade passed on none. */
-    public boolean hasInheritedName(String auction) {
-        return succession.hasName(auction);
-    }
-
-    /** Whether it had a predecessor and holds none of its names, as after a handover before the upgrade. */
-    public boolean mayLackInheritedNames() {
-        return succession.mayLackNames();
+    /** Whether an earlier cluster had an auction of this name, or may have had, until a {@link Instruction.Recall}. */
+    public boolean mayHaveInheritedName(String auction) {
+        return succession.hasName(auction) || !succession.knowsNames();
     }
 
     /** The id of the cluster that this one handed over to. Its log is then at an end. */
@@ -264,8 +273,8 @@ public final class Ledger {
                 ? Optional.empty()
                 : Optional.of(new Snapshot.Upgrade(upgradedAt, orders.topics(), payouts.keeping()));
         Optional<Snapshot.Lines> lines = Optional.of(
-                        new Snapshot.Lines(linesAt, accounts.bars().all()))
-                .filter(kept -> kept.height() > 0 || !kept.bars().isEmpty());
+                        new Snapshot.Lines(linesAt, accounts.bars().all(), succession.isRecalled()))
+                .filter(kept -> !kept.isEmpty());
         return new Snapshot(
                 Snapshot.version(payouts(), upgrade, succession.names(), lines),
                 height,
@@ -300,6 +309,7 @@ public final class Ledger {
         upgradedAt = snapshot.upgrade().map(Snapshot.Upgrade::height).orElse(0L);
         linesAt = snapshot.lines().map(Snapshot.Lines::height).orElse(0L);
         snapshot.lines().ifPresent(lines -> accounts.bars().restore(lines.bars()));
+        snapshot.lines().filter(Snapshot.Lines::recalled).ifPresent(_ -> succession.markRecalled());
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
         succession.restore(snapshot.predecessor(), snapshot.successor());
@@ -379,7 +389,7 @@ public final class Ledger {
                 barring.revoke(account, key, draft.changeKey(account, key));
             case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
             case Instruction.ListAuction terms -> list(terms, true);
-            case Instruction.ListAuctionV1(var terms) -> list(terms, false);
+            case Instruction.ListAuctionV1 old -> list(old.current(), false);
             case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
             case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
@@ -388,6 +398,7 @@ public final class Ledger {
             }
             case Instruction.HandOverV1(var next, ThresholdKey key) -> handOver(next.roster(), key);
             case Instruction.Recall(var auctions) -> succession.recall(auctions);
+            case Instruction.RecallV1 old -> succession.recallV1(old.auctions());
             case Instruction.Inherit page -> inherit(page, draft);
             case Instruction.InheritV1 page -> inherit(page.current(), draft);
         };
@@ -407,6 +418,7 @@ public final class Ledger {
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.orders().references().forEach(orders::use);
                     last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
+                    last.lines().filter(Snapshot.Lines::hasAllNames).ifPresent(_ -> succession.markRecalled());
                     if (upgradedAt > 0) {
                         succession.restoreNames(Stream.concat(
                                 last.inheritedNames().stream(),
@@ -428,6 +440,7 @@ public final class Ledger {
         }
         RefusedException.unless(hasLines || linesAt == 0, Refusal.RETIRED, name);
         // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
+        RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
         RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);
         RefusedException.unless(!ended.containsKey(id), Refusal.AUCTION_ENDED, name);
         RefusedException.unless(

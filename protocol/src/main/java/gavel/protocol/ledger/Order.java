@@ -24,7 +24,7 @@ public record Order(long issuedNs, Content content, Signature signature) impleme
     private static final Domain SIGNED = new Domain("order");
     private static final Domain SUBJECT = new Domain("subject-order");
 
-    /** With a bare instruction, only dates say which of two orders was signed later. */
+    /** A bare instruction is only in the logs of releases up to 3.0.0. There, dates say which order was signed later. */
     public sealed interface Content permits Instruction, After {}
 
     /**
@@ -70,7 +70,7 @@ public record Order(long issuedNs, Content content, Signature signature) impleme
 
     @Override
     public boolean isRetired() {
-        return instruction().isRetired();
+        return !(content instanceof After after) || after.instruction().isRetired();
     }
 
     @Override

@@ -11,6 +11,10 @@ public sealed interface Outcome {
         return this instanceof Repeated || (this instanceof Barred barred && barred.repeated());
     }
 
+    default boolean isRefused(Refusal why) {
+        return this instanceof Refused refused && refused.refusal() == why;
+    }
+
     @Tag(1)
     record Applied() implements Outcome {}
 

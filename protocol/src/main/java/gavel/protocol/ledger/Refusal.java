@@ -32,7 +32,9 @@ public enum Refusal {
             "the validators have no memory for so many more lots beside the bids that they hold; list it again once an auction has ended"),
     RETIRED("this form of the order is from a release before 4.0.0; give it again with the present release"),
     INHERITED_NAME("an earlier cluster had an auction of this name; list it under another"),
-    NOTHING_TO_REVOKE("this is the only key that the account has had; give the new key that replaces it");
+    NOTHING_TO_REVOKE("this is the only key that the account has had; give the new key that replaces it"),
+    NAMES_UNKNOWN(
+            "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'");
 
     private final String explanation;
 

@@ -37,8 +37,22 @@ public record Snapshot(
     /** What the ledger keeps from {@link Ledger#upgradedAt} on, which is {@code height}. */
     public record Upgrade(long height, OrderMemory.Topics topics, Payout.Keeping payouts) {}
 
-    /** What the ledger keeps since 4.0.0. {@code height} is that of the first listing whose bids are lines, or 0. */
-    public record Lines(long height, List<Bar> bars) {}
+    /**
+     * What the ledger keeps since 4.0.0.
+     *
+     * @param height that of the first listing whose bids are lines, or 0
+     * @param recalled whether the inherited names are known to be all of them
+     */
+    public record Lines(long height, List<Bar> bars, boolean recalled) {
+        boolean isEmpty() {
+            return height == 0 && bars.isEmpty() && !recalled;
+        }
+
+        /** A ledger lists nothing before it knows every inherited name. */
+        boolean hasAllNames() {
+            return recalled || height > 0;
+        }
+    }
 
     public record ShardCut(int shard, Cut cut, boolean held) {}
 

@@ -22,6 +22,7 @@ final class Succession {
     private final Cluster cluster;
     private final List<byte[]> pages = new ArrayList<>();
     private final SequencedSet<String> names = new LinkedHashSet<>();
+    private boolean recalled;
     private @Nullable Checkpoint arriving;
     private Optional<Digest> predecessor = Optional.empty();
     private Optional<Digest> successor = Optional.empty();
@@ -43,8 +44,18 @@ final class Succession {
         return names.contains(auction);
     }
 
-    boolean mayLackNames() {
-        return predecessor.isPresent() && names.isEmpty();
+    /** Only the second cluster can tell without a recall, since its names came all together or not at all. */
+    boolean knowsNames() {
+        int epoch = cluster.roster().epoch();
+        return epoch == 1 || recalled || (epoch == 2 && !names.isEmpty());
+    }
+
+    boolean isRecalled() {
+        return recalled;
+    }
+
+    void markRecalled() {
+        recalled = true;
     }
 
     List<String> names() {
@@ -61,7 +72,18 @@ final class Succession {
     }
 
     Ruling recall(List<String> oldestFirst) {
-        return mayLackNames() ? Ruling.applied(() -> restoreNames(oldestFirst.stream())) : Ruling.REPEATED;
+        return knowsNames() && names.containsAll(oldestFirst)
+                ? Ruling.REPEATED
+                : Ruling.applied(() -> {
+                    restoreNames(Stream.concat(oldestFirst.stream(), names().stream()));
+                    markRecalled();
+                });
+    }
+
+    Ruling recallV1(List<String> oldestFirst) {
+        return predecessor.isPresent() && names.isEmpty()
+                ? Ruling.applied(() -> restoreNames(oldestFirst.stream()))
+                : Ruling.REPEATED;
     }
 
     boolean awaitsInheritance() {

@@ -399,7 +399,8 @@ class RefusalsTest implements Machine.Operator {
     }
 
     private void order(Instruction instruction) {
-        Order order = Order.sign(KEYS.cluster(), KEYS.exchange(), nowNs(), instruction);
+        Order order =
+                Order.sign(KEYS.cluster(), KEYS.exchange(), nowNs(), new Order.After(Long.MAX_VALUE, instruction));
         OrderReply reply = ask(1, (validator, then) -> validator.log().order(order, then));
         assertThat(reply.proof()).isPresent();
         run(200 * MS);

@@ -178,7 +178,11 @@ final class ShardCosts implements Machine.Operator {
     }
 
     private void order(long atNs, Instruction instruction) {
-        Order order = Order.sign(keys.cluster(), keys.exchange(), Agenda.EPOCH_NS + orders++, instruction);
+        Order order = Order.sign(
+                keys.cluster(),
+                keys.exchange(),
+                Agenda.EPOCH_NS + orders++,
+                new Order.After(Long.MAX_VALUE, instruction));
         agenda.at(atNs, () -> machine(1, 0).call(validator -> validator.log().order(order, _ -> {})));
     }
 

@@ -5,15 +5,15 @@ import gavel.protocol.ledger.Outcome;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A cancellation on its way.
+ * A cancellation, suspension or revocation on its way. Validators hold it, and put it ahead of the cuts.
  *
  * @param outcome completes once the log has decided it, which takes a quorum
  * @param holders completes within a few seconds, with or without a quorum
  */
-public record Cancellation(CompletableFuture<Outcome> outcome, CompletableFuture<Holders> holders) {
-    /** How sure it is that the auction will be cancelled and not closed. */
+public record UrgentOrder(CompletableFuture<Outcome> outcome, CompletableFuture<Holders> holders) {
+    /** How sure it is that it will be logged in time. */
     public enum Certainty {
-        /** The other validators are enough to close the auction. */
+        /** The other validators are enough to log a cut first. */
         NONE,
         /** It will be, unless a holder lies or loses its disk. */
         AGAINST_CRASHES,
@@ -24,7 +24,7 @@ public record Cancellation(CompletableFuture<Outcome> outcome, CompletableFuture
     /**
      * What the validators said.
      *
-     * @param holding how many have it on disk, and will give no vote that could close the auction
+     * @param holding how many have it on disk, and will give no vote that could make it too late
      */
     public record Holders(int answered, int holding) {
         /** The fewest that leave the others short of a quorum. */

@@ -1,0 +1,57 @@
+package gavel.cli.exchange;
+
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.client.UrgentOrder;
+import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Outcome;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** A command whose order races a close, and which validators therefore hold while they lack a quorum. */
+abstract class UrgentAction extends ExchangeAction {
+    /** With too few validators answering for a quorum, it is how long the log still gets. */
+    private static final int WITHOUT_QUORUM_S = 3;
+
+    /** Waits for the outcome. If the log does not decide, the command ends with what {@code standing} makes of the holders. */
+    final Outcome decided(Cluster cluster, UrgentOrder sent, Function<UrgentOrder.Holders, String> standing) {
+        var _ = sent.holders().thenAccept(holders -> {
+            if (holders.answered() < cluster.quorum()) {
+                var _ = sent.outcome().orTimeout(WITHOUT_QUORUM_S, TimeUnit.SECONDS);
+            }
+        });
+        try {
+            return Futures.await(sent.outcome());
+        } catch (ClusterException e) {
+            if (e.isRefusal()) {
+                throw e;
+            }
+            UrgentOrder.Holders holders = Futures.await(sent.holders());
+            if (holders.answered() >= cluster.quorum()) {
+                note("The log gave no outcome: " + e.getMessage());
+            }
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    standing.apply(holders) + " " + howToRepeat() + " once a quorum is back: it cannot act twice.");
+        }
+    }
+
+    /**
+     * @param certain what follows if it is logged in time, as a clause
+     * @param doubtful the same if it may not be
+     */
+    static String prospects(Cluster cluster, UrgentOrder.Holders holders, String certain, String doubtful) {
+        String verdict = switch (holders.certainty(cluster)) {
+            case AGAINST_LIARS -> "That settles it: %s.".formatted(certain);
+            case AGAINST_CRASHES ->
+                "When a quorum returns %s, unless one of them lies or loses its disk: to rule that out takes %d."
+                        .formatted(certain, cluster.quorum());
+            case NONE ->
+                "%s: it takes %d to prevent that, and %d if some lie."
+                        .formatted(doubtful, UrgentOrder.Holders.neededAgainstCrashes(cluster), cluster.quorum());
+        };
+        return "It is held by %d of %d validators. %s".formatted(holders.holding(), cluster.size(), verdict);
+    }
+}

@@ -1,0 +1,127 @@
+package gavel.core.log;
+
+import gavel.core.Store;
+import gavel.core.Table;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.log.Body;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The cancellations, suspensions and revocations that this process holds until they are logged. They are on disk, so they
+ * outlast a loss of the quorum, and while one is held the process helps to lock no block that would make it too late. So
+ * n - q + 1 honest holders put it ahead of the cuts.
+ */
+final class UrgentOrders {
+    private static final int MAX_HELD = 256;
+    private static final Table<Order> STORED = new Table<>("log-cancellation", Order.class);
+
+    private final Store store;
+    private final Ledger ledger;
+    private final List<Order> held = new ArrayList<>();
+
+    UrgentOrders(Store store, Ledger ledger) {
+        this.store = store;
+        this.ledger = ledger;
+        STORED.scan(store, held::add);
+        dropSpent();
+    }
+
+    /** Holds a verified command if it is an urgent order that would take effect, and no repeat of one that is held. */
+    void offer(Command command) {
+        if (command instanceof Order order && held.size() < MAX_HELD && takesEffect(order) && !covers(order)) {
+            held.add(order);
+            STORED.put(store, order, order.subject());
+        }
+    }
+
+    /** Whether this order is held, or an attempt at it that can do all that it can. */
+    boolean covers(Order order) {
+        // One that was signed at a lower height may have been overtaken by a block that this process has yet to see.
+        return held.stream()
+                .anyMatch(other -> other.instruction().equals(order.instruction())
+                        && other.issuedNs() <= order.issuedNs()
+                        && height(other) >= height(order));
+    }
+
+    /** The block that a leader proposes before any other. */
+    Optional<Body> body() {
+        return held.stream().min(Comparator.comparingLong(Order::issuedNs)).map(order -> new Body(List.of(order)));
+    }
+
+    List<Order> all() {
+        return List.copyOf(held);
+    }
+
+    /** Whether a held order must come before this block. */
+    boolean precede(Body body) {
+        return held.stream().anyMatch(order -> defeats(body, order));
+    }
+
+    /** Whether the order may do less after this block than before it. */
+    boolean defeats(Body body, Order order) {
+        return body.commands().stream().anyMatch(command -> endsItsTime(command, order)) || overtakes(body, order);
+    }
+
+    /** Whether a suspension or a revocation already comes too late for an auction that closes after its date. */
+    boolean isPartlyLate(Order order) {
+        return !(order.instruction() instanceof Instruction.Cancel) && ledger.hasCutAnAuctionAfter(order.issuedNs());
+    }
+
+    /** Forgets those that are logged, or can no longer take effect. */
+    void dropSpent() {
+        for (Order order : all()) {
+            if (!takesEffect(order)) {
+                held.remove(order);
+                STORED.delete(store, order.subject());
+                // Releases up to 3.0.0 stored a cancellation under its auction.
+                if (order.instruction() instanceof Instruction.Cancel cancel) {
+                    STORED.delete(store, cancel.auction());
+                }
+            }
+        }
+    }
+
+    private boolean endsItsTime(Command command, Order order) {
+        if (order.instruction() instanceof Instruction.Cancel cancel) {
+            // A close entry that waits for another auction comes with that one's settlement.
+            return command instanceof Command.Settle
+                    || (command instanceof Command.Close close
+                            && close.auction().equals(cancel.auction()));
+        }
+        return command instanceof Command.Close close
+                && ledger.auction(close.auction())
+                        .filter(auction -> order.issuedNs() < auction.listing().closeNs())
+                        .isPresent();
+    }
+
+    /**
+     * Any order on its topic would end it. Only an urgent one that is no younger may, since that reaches as many auctions.
+     * The oldest is then in nobody's way, so processes that hold different attempts cannot block each other.
+     */
+    private boolean overtakes(Body body, Order order) {
+        return body.order()
+                .filter(other ->
+                        other.instruction().topic().equals(order.instruction().topic()))
+                .filter(other -> other.issuedNs() > order.issuedNs() || !takesEffect(other))
+                .isPresent();
+    }
+
+    private boolean takesEffect(Order order) {
+        if (!order.instruction().isUrgent() || order.isRetired() || !ledger.wants(order)) {
+            return false;
+        }
+        Outcome outcome = ledger.judge(order);
+        return !outcome.isRepeat() && !(outcome instanceof Outcome.Refused);
+    }
+
+    private static long height(Order order) {
+        return ((Order.After) order.content()).height();
+    }
+}
