@@ -40,7 +40,7 @@ abstract class Cancelling extends UrgentAction {
                                         prospects(
                                                 cluster,
                                                 holders,
-                                                "the auction will be cancelled, and cannot close",
+                                                "the auction will be cancelled",
                                                 "The auction may be cancelled, but it may still close"))));
     }
 

@@ -33,7 +33,7 @@ class LostQuorumTest {
             admin.refused(
                     postpone,
                     3,
-                    "held by 2 of 4 validators. The auction will be cancelled when a quorum returns, unless one of them"
+                    "held by 2 of 4 validators. When a quorum returns the auction will be cancelled, unless one of them"
                             + " lies or loses its disk: to rule that out takes 3. Give the very same command again");
             admin.stop(config("c"), config("d"));
             admin.launch(config("c"));

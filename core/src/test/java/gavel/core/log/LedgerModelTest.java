@@ -12,6 +12,13 @@ import gavel.protocol.ledger.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import gavel.protocol.ledger.KeyStatus;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.wire.Digest;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +35,7 @@ class LedgerModelTest {
     private static final TestCluster KEYS = TestCluster.of(3, 2, 1);
 
     private static final class Trader {
+        final List<Integer> oldKeys = new ArrayList<>();
         int key;
         boolean suspended;
         long credited;
@@ -44,6 +52,9 @@ class LedgerModelTest {
     /** Keys are copied at the listing, and funds at the close entry. */
     private static final class Day {
         final Map<String, Integer> keys = new TreeMap<>();
+        final Set<String> barred = new HashSet<>();
+        final Set<Integer> revoked = new HashSet<>();
+        long closeNs;
         Map<String, Long> frozen;
         boolean cut;
     }
@@ -52,9 +63,12 @@ class LedgerModelTest {
     private final Map<String, Trader> traders = new LinkedHashMap<>();
     private final Map<String, Day> days = new LinkedHashMap<>();
     private final List<Payout> payouts = new ArrayList<>();
+    private final Set<Long> settledCloses = new HashSet<>();
+    private final Set<Integer> revoked = new HashSet<>();
     private Ledger ledger = new Ledger(KEYS.cluster());
     private int keys;
     private int names;
+    private long orders;
 
     static IntStream seeds() {
         return IntStream.range(0, 40);
@@ -93,15 +107,10 @@ class LedgerModelTest {
                     payouts.add(new Payout(name, cents, Set.copyOf(days.keySet())));
                 }
             }
-            case 4 -> {
-                trader.suspended = random.nextBoolean();
-                order(new Instruction.Suspend(name, trader.suspended));
-            }
-            case 5 -> {
-                trader.key = ++keys;
-                order(new Instruction.ChangeKey(name, Market.key(trader.key)));
-            }
-            case 6 -> list("day-" + ++names);
+            case 4 -> suspendOrReadmit(name, random.nextBoolean());
+            case 5 -> changeKey(name, random);
+            // Some closes are shared, and the orders' dates pass some.
+            case 6 -> list("day-" + ++names, 20L * (orders / 20 + random.nextInt(4)) + 1);
             case 7 -> cancel(pick(days.keySet(), random));
             case 8, 9 -> {
                 String day = pick(days.keySet(), random);
@@ -121,11 +130,72 @@ class LedgerModelTest {
         days.values().stream().filter(day -> day.frozen == null).forEach(day -> day.keys.put(name, trader.key));
     }
 
-    private void list(String name) {
-        order(market.list(name));
+    private void suspendOrReadmit(String name, boolean suspended) {
+        traders.get(name).suspended = suspended;
+        if (suspended) {
+            bar(new Instruction.Suspend(name, true), day -> day.barred.add(name), day -> !mayBid(day, name));
+        } else {
+            order(new Instruction.Suspend(name, false));
+        }
+    }
+
+    /** A revocation may also name the key of a planned change. */
+    private void changeKey(String name, Random random) {
+        Trader trader = traders.get(name);
+        boolean planned = random.nextBoolean();
+        if (planned || trader.oldKeys.isEmpty() || random.nextBoolean()) {
+            trader.oldKeys.add(trader.key);
+            trader.key = ++keys;
+        }
+        if (planned) {
+            order(new Instruction.ChangeKey(name, Market.key(trader.key)));
+            return;
+        }
+        revoked.addAll(trader.oldKeys);
+        bar(
+                new Instruction.Revoke(name, Market.key(trader.key)),
+                day -> {
+                    int old = day.keys.put(name, trader.key);
+                    if (old != trader.key) {
+                        day.revoked.add(old);
+                    }
+                },
+                day -> !mayBid(day, name) || day.keys.get(name) == trader.key);
+    }
+
+    private static boolean mayBid(Day day, String account) {
+        return day.keys.containsKey(account) && !day.barred.contains(account);
+    }
+
+    private void bar(Instruction instruction, Consumer<Day> effect, Predicate<Day> isSafe) {
+        Outcome.Barred outcome = (Outcome.Barred) order(instruction);
+        List<Digest> reached = new ArrayList<>();
+        List<Digest> missed = new ArrayList<>();
+        days.forEach((name, day) -> {
+            if (orders < day.closeNs
+                    && !settledCloses.contains(day.closeNs)
+                    && days.values().stream().noneMatch(other -> other.cut && other.closeNs == day.closeNs)) {
+                effect.accept(day);
+            }
+            (isSafe.test(day) ? reached : missed).add(market.id(name));
+        });
+        assertThat(outcome.reached()).isEqualTo(reached);
+        assertThat(outcome.missed()).isEqualTo(missed);
+        assertThat(ledger.judge(market.order(instruction))).isEqualTo(new Outcome.Barred(true, reached, missed));
+        orders++;
+    }
+
+    private void list(String name, long closeNs) {
+        order(market.list(name, closeNs));
         if (days.size() < Ledger.MAX_UNSETTLED) {
             Day day = new Day();
-            traders.forEach((account, trader) -> day.keys.put(account, trader.suspended ? -1 : trader.key));
+            day.closeNs = closeNs;
+            traders.forEach((account, trader) -> {
+                day.keys.put(account, trader.key);
+                if (trader.suspended) {
+                    day.barred.add(account);
+                }
+            });
             days.put(name, day);
         }
     }
@@ -143,7 +213,7 @@ class LedgerModelTest {
         ledger.apply(List.of(market.settle(name, winner, cents)));
         if (frozen != null) {
             traders.get(winner).charged += cents;
-            days.remove(name);
+            settledCloses.add(days.remove(name).closeNs);
         }
     }
 
@@ -186,20 +256,28 @@ class LedgerModelTest {
             Map<String, Integer> admitted = new TreeMap<>();
             for (int key = 1; key <= keys; key++) {
                 int number = auction.bidders().number(Market.key(key));
-                if (number >= 0) {
+                KeyStatus status = auction.bidders().status(Market.key(key));
+                assertThat(status == KeyStatus.REVOKED).isEqualTo(day.revoked.contains(key));
+                assertThat(ledger.isRevoked(Market.key(key))).isEqualTo(revoked.contains(key));
+                if (status == KeyStatus.ADMITTED) {
                     String account = auction.bidders().name(number);
                     assertThat(admitted.put(account, key)).isNull();
                     assertThat(auction.bidders().fundsCents(number))
                             .isEqualTo(day.frozen == null ? funds(account, name) : day.frozen.get(account));
                 }
             }
-            day.keys.values().removeIf(key -> key < 0);
-            assertThat(admitted).isEqualTo(day.keys);
+            Map<String, Integer> expected = new TreeMap<>(day.keys);
+            expected.keySet().removeAll(day.barred);
+            assertThat(admitted).isEqualTo(expected);
         });
     }
 
-    private void order(Instruction instruction) {
-        ledger.apply(List.of(market.order(instruction)));
+    /** The market dates its orders by counting them. */
+    private Outcome order(Instruction instruction) {
+        Order order = market.order(instruction);
+        orders++;
+        ledger.apply(List.of(order));
+        return ledger.decided(order).orElseThrow().outcome();
     }
 
     private static String pick(Set<String> names, Random random) {

@@ -45,14 +45,14 @@ final class Barring {
         List<Digest> reached = new ArrayList<>();
         List<Digest> missed = new ArrayList<>();
         for (Auction auction : ledger.unsettled()) {
-            AuctionKeys keys = auction.bidders().keys(account);
-            if (isInForce.test(keys)) {
+            // An account that was enrolled after the close entry has no part in the auction.
+            if (account >= auction.bidders().count() || isInForce.test(auction.bidders().keys(account))) {
                 reached.add(auction.id());
             } else if (isInTime(auction)) {
                 reached.add(auction.id());
                 voided.add(auction.id());
             } else {
-                (keys.suspended() ? reached : missed).add(auction.id());
+                (auction.bidders().keys(account).suspended() ? reached : missed).add(auction.id());
             }
         }
         boolean addsBar = revokesKey || !voided.isEmpty();

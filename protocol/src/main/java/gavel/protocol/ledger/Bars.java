@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 final class Bars {
     private final List<Bar> all = new ArrayList<>();
     private final Map<Integer, List<Bar>> byAccount = new ConcurrentHashMap<>();
-    private final Map<Digest, List<Integer>> accountsByAuction = new ConcurrentHashMap<>();
 
     List<Bar> all() {
         return List.copyOf(all);
@@ -24,14 +23,9 @@ final class Bars {
         return byAccount.getOrDefault(account, List.of());
     }
 
-    List<Integer> accountsIn(Digest auction) {
-        return accountsByAuction.getOrDefault(auction, List.of());
-    }
-
     void add(Bar bar) {
         all.add(bar);
         byAccount.merge(bar.account(), List.of(bar), Bars::joined);
-        bar.auctions().forEach(auction -> accountsByAuction.merge(auction, List.of(bar.account()), Bars::joined));
     }
 
     /** @param later the bars of a later state of the same log, which start with these */
@@ -46,7 +40,7 @@ final class Bars {
                 .forEach(bar -> add(new Bar(bar.account(), bar.replacement(), List.of())));
     }
 
-    private static <T> List<T> joined(List<T> first, List<T> second) {
+    private static List<Bar> joined(List<Bar> first, List<Bar> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

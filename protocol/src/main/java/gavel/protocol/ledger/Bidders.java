@@ -50,14 +50,6 @@ public final class Bidders {
         return AuctionKeys.of(account(number).termsIn(auction), bars.of(number), id);
     }
 
-    /**
-     * One account number for each suspension or revocation that reached this auction, oldest first. A later call gives the
-     * same or more, and every entry that a listed account had at its turn is void.
-     */
-    public List<Integer> barred() {
-        return bars.accountsIn(id);
-    }
-
     public int count() {
         return rows.size();
     }

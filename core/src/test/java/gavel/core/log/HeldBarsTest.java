@@ -1,0 +1,125 @@
+package gavel.core.log;
+
+import static gavel.core.log.Market.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.LogNet;
+import gavel.core.TestCluster;
+import gavel.core.message.LogMessage;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.KeyStatus;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.log.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
+class HeldBarsTest {
+    private static final long CLOSE_NS = 1_000_000;
+    private static final long HEIGHT = 3;
+    private static final Instruction REVOKE = new Instruction.Revoke("alice", key(2));
+
+    private final Market market = new Market(TestCluster.of(7, 5, 1));
+    private final LogNet net = new LogNet(market.keys);
+    private final Order inTime = signed(CLOSE_NS - 1, HEIGHT, REVOKE);
+
+    @BeforeEach
+    void listTwoAuctionsWithOneClose() {
+        int height = 0;
+        for (Instruction instruction :
+                List.of(Market.enrol("alice", 1), market.list("day", CLOSE_NS), market.list("twin", CLOSE_NS))) {
+            net.log(1).submit(market.order(instruction));
+            net.msUntilHeight(++height);
+        }
+    }
+
+    @Test
+    void bothGoAheadOfTheCutsAfterEveryHolderHasRestarted() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        assertThat(hold(inTime, 1, 2, 3, 4)).containsOnly(true);
+        assertThat(hold(signed(CLOSE_NS - 1, HEIGHT, new Instruction.Suspend("alice", true)), 1, 2, 3, 4))
+                .containsOnly(true);
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        net.start(1, 2, 3, 4, 5, 6, 7);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+        assertThat(onceCut(2)).containsOnly(KeyStatus.SUSPENDED);
+    }
+
+    @Test
+    void threeHoldersStopLeadersThatNeverHearOfIt() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    void itsRepeatFromAfterTheCloseDoesNotTakeItsPlace() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        hold(signed(CLOSE_NS + 1, HEIGHT + 1, REVOKE), 1, 2, 3, 4, 5, 6, 7);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    void norDoesAPlannedChangeOvertakeIt() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        Order planned = signed(1000, HEIGHT, new Instruction.ChangeKey("alice", key(3)));
+        net.logs().forEach(log -> log.submit(planned));
+        net.msUntil(() -> net.log(1).ledger().decided(planned).isPresent());
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    void oneSignedAfterTheCloseHoldsUpNoCut() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        Order late = signed(CLOSE_NS, HEIGHT, REVOKE);
+        assertThat(hold(late, 5, 6, 7)).containsOnly(true);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+        assertThat(net.log(1).ledger().decided(late)).isEmpty();
+    }
+
+    @Test
+    void nobodyClaimsToHoldOneOnceACutIsLocked() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT;
+        net.logs().forEach(log -> log.submit(market.close("day", 0)));
+        net.msUntil(() -> net.logs().stream().allMatch(log -> log.state().lock().isPresent()));
+        assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(false);
+    }
+
+    @Test
+    void norOnceOneIsLogged() {
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+        assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(false);
+    }
+
+    private Order signed(long issuedNs, long height, Instruction instruction) {
+        return Order.sign(market.cluster, market.keys.exchange(), issuedNs, new Order.After(height, instruction));
+    }
+
+    private List<Boolean> hold(Order order, int... validators) {
+        List<Boolean> replies = new ArrayList<>();
+        IntStream.of(validators).forEach(validator -> net.log(validator).hold(order, replies::add));
+        net.msUntil(() -> replies.size() == validators.length);
+        return replies;
+    }
+
+    /** What each validator then makes of this key in each auction. */
+    private List<KeyStatus> onceCut(int key) {
+        net.logs().forEach(log -> List.of("day", "twin").forEach(name -> log.submit(market.close(name, 0))));
+        net.msUntil(() -> auctions().stream().allMatch(auction -> auction.cut(0).isPresent()));
+        return auctions().stream()
+                .map(auction -> auction.bidders().status(key(key)))
+                .toList();
+    }
+
+    private List<Auction> auctions() {
+        return net.logs().stream()
+                .flatMap(log -> log.ledger().unsettled().stream())
+                .toList();
+    }
+}
