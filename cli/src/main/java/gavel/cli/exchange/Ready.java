@@ -34,6 +34,7 @@ final class Ready extends ClusterAction {
     private static final String READY = "ready";
     private static final String RECOVERING = "recovering";
     private static final String REFILLING = "refilling";
+    private static final String WRONG_CLOCK = "wrong clock";
     private static final String UNREACHABLE = "unreachable";
 
     /** One process's own word. Its clock is compared with this machine's. */
@@ -46,7 +47,7 @@ final class Ready extends ClusterAction {
             Optional<Long> clockAheadMs,
             Optional<Capacity> capacity) {}
 
-    private record Heard(Readiness said, Optional<Health> health) {}
+    private record Heard(Readiness said, Optional<ClockReading> clock, Optional<Health> health) {}
 
     /** How many validators are ready, and how many could open a full shard, each in the shard that has fewest. */
     record Shown(int ready, int needed, int entriesPerShard, int largeEnough, List<Readiness> processes) {}
@@ -63,12 +64,15 @@ final class Ready extends ClusterAction {
         for (int validator = 1; validator <= cluster.size(); validator++) {
             for (int shard = 0; shard < cluster.shards(); shard++) {
                 asked.add(ask(client, validator, shard)
-                        .thenApplyAsync(said -> withHealth(cluster, said), Thread::startVirtualThread));
+                        .thenApplyAsync(process -> withHealth(cluster, process), Thread::startVirtualThread));
             }
         }
         List<Heard> heard = Futures.await(Futures.all(asked));
         List<Readiness> processes =
                 heard.stream().map(process -> explained(process, heard)).toList();
+        heard.forEach(process -> stray(process, heard)
+                .ifPresent(how -> note("The clock of %s in shard %d is %s."
+                        .formatted(process.said().name(), process.said().shard(), how))));
         int ready = fewest(processes, process -> process.state().equals(READY));
         int largeEnough = fewest(
                 processes,
@@ -144,6 +148,9 @@ final class Ready extends ClusterAction {
         if (areAQuorum.test(List.of(READY, REFILLING))) {
             return "it works only with some that are still refilling";
         }
+        if (areAQuorum.test(List.of(READY, REFILLING, WRONG_CLOCK))) {
+            return "a quorum needs a wrong clock, which can end bidding early, turn bids away or delay the opening";
+        }
         return areAQuorum.test(List.of(READY, REFILLING, Health.SHORT_OF_MEMORY))
                 ? "bids may get no receipts until an auction ends, and one opens only if a quorum has the memory for its bids"
                 : "no auction can be opened, and bids may get no receipts";
@@ -166,27 +173,29 @@ final class Ready extends ClusterAction {
     }
 
     /** Asks twice, so that the handshake does not count against the clock. */
-    private static CompletableFuture<Readiness> ask(Client client, int validator, int shard) {
+    private static CompletableFuture<Heard> ask(Client client, int validator, int shard) {
         String name = client.cluster().roster().member(validator).name();
+        Readiness silent = new Readiness(
+                validator, name, shard, UNREACHABLE, Optional.empty(), Optional.empty(), Optional.empty());
         return client.reader()
                 .status(validator, shard)
                 .thenCompose(_ -> {
                     long sentNs = Times.nowNs();
-                    return client.reader()
-                            .status(validator, shard)
-                            .thenApply(status -> new Readiness(
-                                    validator,
-                                    name,
-                                    shard,
-                                    state(client.cluster(), validator, status),
-                                    Optional.of(status.voting().size()),
-                                    Optional.of(TimeUnit.NANOSECONDS.toMillis(
-                                            status.clockNs() - (sentNs + Times.nowNs()) / 2)),
-                                    Optional.empty()));
+                    return client.reader().status(validator, shard).thenApply(status -> {
+                        ClockReading clock = ClockReading.of(status.clockNs(), sentNs, Times.nowNs());
+                        Readiness said = new Readiness(
+                                validator,
+                                name,
+                                shard,
+                                state(client.cluster(), validator, status),
+                                Optional.of(status.voting().size()),
+                                Optional.of(clock.aheadMs()),
+                                Optional.empty());
+                        return new Heard(said, Optional.of(clock), Optional.empty());
+                    });
                 })
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                .exceptionally(_ -> new Readiness(
-                        validator, name, shard, UNREACHABLE, Optional.empty(), Optional.empty(), Optional.empty()));
+                .exceptionally(_ -> new Heard(silent, Optional.empty(), Optional.empty()));
     }
 
     private static String state(Cluster cluster, int validator, Status status) {
@@ -199,9 +208,12 @@ final class Ready extends ClusterAction {
         return status.voting().contains(validator) ? "without a quorum" : RECOVERING;
     }
 
-    private static Heard withHealth(Cluster cluster, Readiness said) {
+    private static Heard withHealth(Cluster cluster, Heard process) {
+        Readiness said = process.said();
         return new Heard(
-                said, said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard()))));
+                said,
+                process.clock(),
+                said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard()))));
     }
 
     /** A status says only whether a process is voting. Its health says why not, what else it lacks, and how much it can take. */
@@ -222,6 +234,9 @@ final class Ready extends ClusterAction {
                     .map(above -> "cut off from shard " + above)
                     .orElse(state);
         }
+        if (state.equals(READY) && stray(process, all).isPresent()) {
+            state = WRONG_CLOCK;
+        }
         return new Readiness(
                 said.validator(),
                 said.name(),
@@ -230,6 +245,14 @@ final class Ready extends ClusterAction {
                 said.hears(),
                 said.clockAheadMs(),
                 process.health().map(Health::capacity));
+    }
+
+    private static Optional<String> stray(Heard process, List<Heard> all) {
+        List<ClockReading> shard = all.stream()
+                .filter(other -> other.said().shard() == process.said().shard())
+                .flatMap(other -> other.clock().stream())
+                .toList();
+        return process.clock().flatMap(clock -> clock.strayFrom(shard));
     }
 
     /** How many processes pass, in the shard that has fewest. */

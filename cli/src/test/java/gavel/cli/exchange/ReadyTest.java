@@ -8,6 +8,7 @@ import gavel.node.watch.Health;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReadyTest {
@@ -35,6 +36,26 @@ class ReadyTest {
         assertThat(Ready.toSpare(QUORUM, hearing(4, 4, 4, 4))).isEqualTo(1);
         assertThat(Ready.toSpare(QUORUM, hearing(4, 3, 3, 4))).isZero();
         assertThat(Ready.toSpare(QUORUM, hearing(5, 4, 4, 5, 5))).isEqualTo(1);
+    }
+
+    @Test
+    void aClockIsWrongIfItStraysFromTheOthersAndNotFromThisMachines() {
+        assertThat(strays(5, 0, 3, -3_600_000)).containsExactly("", "", "3,600.0 s behind the others");
+        assertThat(strays(5, 90_000, 90_010, 0)).containsExactly("", "", "90.0 s behind the others");
+        assertThat(strays(5, 0, 0, 1000, 1000))
+                .containsExactly("", "", "1.0 s ahead of the others", "1.0 s ahead of the others");
+    }
+
+    @Test
+    void aSlowAnswerIsNotTakenForAWrongClock() {
+        assertThat(strays(900, 0, 0, 1000)).containsOnly("");
+    }
+
+    private static List<String> strays(long doubtMs, long... aheadMs) {
+        List<ClockReading> all = LongStream.of(aheadMs)
+                .mapToObj(ms -> new ClockReading(ms, doubtMs))
+                .toList();
+        return all.stream().map(clock -> clock.strayFrom(all).orElse("")).toList();
     }
 
     private static List<Ready.Readiness> hearing(int... counts) {

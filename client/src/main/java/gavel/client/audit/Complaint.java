@@ -9,6 +9,7 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.quorum.Checks;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
@@ -30,14 +31,58 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
         /** The validators never issued this receipt for this slot. */
         FALSE_RECEIPT,
         /** The export is damaged where the answer would be. */
-        UNDECIDED
+        UNDECIDED,
+        /** A quorum signed the receipt, and the exchange cancelled its listing. */
+        CANCELLED
     }
 
-    /** Throws IllegalArgumentException if the export is not of the receipt's auction. */
+    /** Throws IllegalArgumentException unless the export is of the receipt's auction, or its log shows that one cancelled. */
     public static Complaint settle(Cluster cluster, Export export, Evidence claim) {
+        if (claim instanceof RowProofFile proof) {
+            return byRow(cluster, export, proof);
+        }
+        ReceiptFile receipt = (ReceiptFile) claim;
+        Digest exported = export.manifest(cluster).auction();
+        try {
+            return Optional.of(auction(claim))
+                    .filter(auction -> !auction.equals(exported))
+                    .flatMap(auction -> Settled.read(cluster, export, exported)
+                            .stretch()
+                            .ledger()
+                            .ended(auction))
+                    .flatMap(ended -> ifCancelled(cluster, ended, claim))
+                    .orElseGet(() -> byReceipt(cluster, export, receipt));
+        } catch (Fault fault) {
+            return of(Verdict.UNDECIDED, claim, fault.finding().detail());
+        }
+    }
+
+    /** The auction that the claim says it is of. */
+    public static Digest auction(Evidence claim) {
         return claim instanceof RowProofFile proof
-                ? byRow(cluster, export, proof)
-                : byReceipt(cluster, export, (ReceiptFile) claim);
+                ? proof.proof().lot().summary().auction()
+                : ((ReceiptFile) claim).receipt().next().header().auction();
+    }
+
+    /** The verdict on a receipt of this auction, if it was cancelled. Such an auction has no export. */
+    public static Optional<Complaint> ifCancelled(Cluster cluster, Ended auction, Evidence claim) {
+        if (!(claim instanceof ReceiptFile receipt)) {
+            return Optional.empty();
+        }
+        return auction.cancelled()
+                .map(why -> forged(cluster, receipt)
+                        .orElseGet(() -> of(
+                                Verdict.CANCELLED,
+                                claim,
+                                "a quorum signed it, but the exchange cancelled that listing of %s (%s), so none of its bids counts"
+                                        .formatted(auction.name(), why))));
+    }
+
+    private static Optional<Complaint> forged(Cluster cluster, ReceiptFile claim) {
+        CertifiedHeader next = claim.receipt().next();
+        return next.check(new Checks(cluster)).getAsBoolean() && next.header().number() != 1
+                ? Optional.empty()
+                : Optional.of(of(Verdict.FALSE_RECEIPT, claim, "no quorum of this cluster signed it"));
     }
 
     private static Export.Manifest manifest(Cluster cluster, Export export, Digest auction) {
@@ -50,8 +95,7 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
     }
 
     private static Complaint byRow(Cluster cluster, Export export, RowProofFile claim) {
-        Digest auction = manifest(cluster, export, claim.proof().lot().summary().auction())
-                .auction();
+        Digest auction = manifest(cluster, export, auction(claim)).auction();
         if (claim.proof().verify(cluster, auction, claim.slot()).isEmpty()) {
             return of(Verdict.FALSE_RECEIPT, claim, "it proves no row of this slot in a result that a quorum signed");
         }
@@ -67,16 +111,8 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
     }
 
     private static Complaint byReceipt(Cluster cluster, Export export, ReceiptFile claim) {
-        CertifiedHeader next = claim.receipt().next();
-        Export.Manifest manifest = manifest(cluster, export, next.header().auction());
-        if (!next.check(new Checks(cluster)).getAsBoolean() || next.header().number() == 1) {
-            return of(Verdict.FALSE_RECEIPT, claim, "no quorum of this cluster signed it");
-        }
-        try {
-            return trace(Settled.read(cluster, export, manifest.auction()), export, claim);
-        } catch (Fault fault) {
-            return of(Verdict.UNDECIDED, claim, fault.finding().detail());
-        }
+        Digest auction = manifest(cluster, export, auction(claim)).auction();
+        return forged(cluster, claim).orElseGet(() -> trace(Settled.read(cluster, export, auction), export, claim));
     }
 
     private static Complaint trace(Settled day, Export export, ReceiptFile claim) {

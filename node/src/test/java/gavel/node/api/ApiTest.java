@@ -244,10 +244,17 @@ class ApiTest {
     @Test
     void everyReplyInJsonMatchesTheOpenApiFile() throws Exception {
         byte[] slots = Wire.concat(bids.slot(auction, 0, 0), Digest.ZERO);
-        Order order = Order.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs(), new Order.After(Long.MAX_VALUE, new Instruction.Suspend("boris", false)));
+        Order order = Order.sign(
+                cluster,
+                LocalRoster.EXCHANGE,
+                Times.nowNs(),
+                new Order.After(Long.MAX_VALUE, new Instruction.Suspend("boris", false)));
         var question = new EntryQuestion.Body(1, false, 0, new byte[] {-1}, new byte[0]);
-        Order cancel =
-                Order.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs(), new Order.After(Long.MAX_VALUE, new Instruction.Cancel(auction, "Late")));
+        Order cancel = Order.sign(
+                cluster,
+                LocalRoster.EXCHANGE,
+                Times.nowNs(),
+                new Order.After(Long.MAX_VALUE, new Instruction.Cancel(auction, "Late")));
         Listing open = new Listing("unsettled", Times.nowNs() + 3_600_000_000_000L, List.of(Listing.Lot.named("lot")));
         exchange.list(open, List.of(Money.ZERO)).join();
         Map<String, byte[]> bodies = Map.of(

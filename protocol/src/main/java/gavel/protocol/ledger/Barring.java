@@ -46,7 +46,8 @@ final class Barring {
         List<Digest> missed = new ArrayList<>();
         for (Auction auction : ledger.unsettled()) {
             // An account that was enrolled after the close entry has no part in the auction.
-            if (account >= auction.bidders().count() || isInForce.test(auction.bidders().keys(account))) {
+            if (account >= auction.bidders().count()
+                    || isInForce.test(auction.bidders().keys(account))) {
                 reached.add(auction.id());
             } else if (isInTime(auction)) {
                 reached.add(auction.id());

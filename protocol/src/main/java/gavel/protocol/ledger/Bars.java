@@ -1,6 +1,5 @@
 package gavel.protocol.ledger;
 
-import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -132,7 +132,11 @@ final class Exchange {
     }
 
     private Order sign(long atNs, Instruction instruction) {
-        return Order.sign(keys.cluster(), keys.exchange(), Agenda.EPOCH_NS + atNs + given++, new Order.After(Long.MAX_VALUE, instruction));
+        return Order.sign(
+                keys.cluster(),
+                keys.exchange(),
+                Agenda.EPOCH_NS + atNs + given++,
+                new Order.After(Long.MAX_VALUE, instruction));
     }
 
     private void order(long atNs, Order order) {

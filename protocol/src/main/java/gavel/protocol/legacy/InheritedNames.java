@@ -1,9 +1,10 @@
-package gavel.protocol.log;
+package gavel.protocol.legacy;
 
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Snapshot;
+import gavel.protocol.log.Block;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
