@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.tuple;
 import gavel.client.audit.Complaint.Verdict;
 import gavel.client.audit.Finding.Kind;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.LocalRoster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.lane.CertifiedHeader;
@@ -19,7 +21,9 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Tip;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Checkpoint;
+import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Snapshot;
@@ -33,12 +37,15 @@ import gavel.protocol.tally.Paging;
 import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
+import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Standings;
+import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +63,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Here, not with the client, because it audits what real validators did. */
@@ -108,9 +116,23 @@ class AuditTest {
         assertThat(audit.passed()).isTrue();
         Audit.Totals totals = audit.totals().orElseThrow();
         assertThat(totals.rows())
-                .isEqualTo(Map.of("withdrawn", 4L, "applied", 2L, "over_deposit", 2L, "won", 1L, "lost", 297L));
+                .isEqualTo(Map.of(
+                        "withdrawn",
+                        5L,
+                        "applied",
+                        2L,
+                        "over_deposit",
+                        2L,
+                        "won",
+                        1L,
+                        "lost",
+                        298L,
+                        "revoked",
+                        1L,
+                        "suspended",
+                        1L));
         assertThat(totals.sold()).isEqualTo(1);
-        assertThat(totals.money()).isEqualTo(new Books("3000.00", "2.02", "2997.98", true));
+        assertThat(totals.money()).isEqualTo(new Books("3010.00", "2.02", "3007.98", true));
     }
 
     @Test
@@ -271,7 +293,10 @@ class AuditTest {
     @Test
     void anAddedBidIsNamed() {
         Sealer.Bidder stranger = new Sealer.Bidder(SigningKey.generate(new Random(1)), 0);
-        Entries extra = new Sealer(days.cluster, days.auction).withdrawal(stranger, 0, Change.first(slot));
+        Entries extra = new Sealer(days.cluster, days.auction)
+                .seal(
+                        List.of(Sealer.Value.withdrawal(stranger, 0, Line.FIRST, Revision.at(0), Entries.NO_MARK)),
+                        new Random(1));
         assertNamed(Kind.ADDED, extra.slot(days.auction, 0, 0), splice(victim, extra));
     }
 
@@ -371,7 +396,7 @@ class AuditTest {
 
     @Test
     void aQuorumThatPublishesAFalseAmountIsCaught() {
-        publishFalsely(cut(), amounts -> amounts[victim] = 333);
+        publishFalsely(day.auction(), cut(), amounts -> amounts[victim] = 333);
         assertThat(audit().findings())
                 .anyMatch(found -> found.kind() == Kind.CHANGED
                         && found.slot().equals(Optional.of(slot))
@@ -379,8 +404,80 @@ class AuditTest {
     }
 
     @Test
+    void aQuorumThatLetsAnOverriddenPriceStandIsCaught() {
+        RevealedRow withdrawal = rows(0, Status.APPLIED).getFirst();
+        List<CheckedBatch> denied = cut().stream()
+                .map(batch -> {
+                    BitSet signed = new BitSet();
+                    batch.wellSigned().stream()
+                            .filter(i -> !batch.slot(i).equals(withdrawal.slot()))
+                            .forEach(signed::set);
+                    return new CheckedBatch(batch.batch(), batch.slots(), signed);
+                })
+                .toList();
+        publishFalsely(day.auction(), denied, _ -> {});
+        assertChanged(withdrawal.replaces().orElseThrow(), "status lost in place of withdrawn");
+    }
+
+    @Test
+    void aQuorumThatRanksAnUnchangedPriceFromItsLastSealingIsCaught() {
+        RevealedRow winner = rows(0, Status.WON).getFirst();
+        RevealedRow rival = rows(1, Status.LOST).stream()
+                .filter(row -> row.amount().equals(winner.amount()))
+                .findAny()
+                .orElseThrow();
+        assertThat(rival.rank()).isLessThan(winner.rank());
+        sellNorthTo(new Offer(rival.slot(), rival.account(), rival.amount().orElseThrow(), rival.rank()));
+        assertThat(audit().findings())
+                .extracting(Finding::kind, Finding::slot)
+                .contains(tuple(Kind.WINNER, Optional.of(winner.slot())));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REVOKED", "SUSPENDED"})
+    void aBarredBidHasNoAmountAndNoSharesAndItsReceiptLeadsToItsRow(Status status) {
+        RevealedRow barred = rows(0, status).getFirst();
+        assertThat(barred.amount()).isEmpty();
+        assertThat(days.shared).hasSize(TwoDays.LINES / 2 + 1).doesNotContain(barred.slot());
+        assertThat(days.receipts)
+                .filteredOn(receipt -> receipt.slot().equals(barred.slot()))
+                .map(receipt -> settle(receipt).row())
+                .containsExactly(Optional.of(barred));
+    }
+
+    @Test
+    void aQuorumThatIgnoresARevocationIsCaught() {
+        Digest stolen = rows(0, Status.REVOKED).getFirst().slot();
+        History log = day.stretch().history();
+        History before = new History(
+                log.base(),
+                log.pages(),
+                log.blocks().stream()
+                        .takeWhile(block -> block.body().commands().stream().noneMatch(AuditTest::isRevocation))
+                        .toList());
+        publishFalsely(before.replay(days.cluster).auction(days.auction).orElseThrow(), cut(), _ -> {});
+        assertChanged(stolen, "amount 9.99 in place of none, status lost in place of revoked");
+    }
+
+    @Test
+    void aQuorumThatBarsAnAccountWithNoOrderIsCaught() {
+        Digest barred = rows(0, Status.SUSPENDED).getFirst().slot();
+        days.logFalsely(
+                export,
+                command -> command instanceof Order order && order.instruction() instanceof Instruction.Suspend suspend
+                        ? Order.sign(
+                                days.cluster,
+                                LocalRoster.EXCHANGE,
+                                order.issuedNs(),
+                                new Instruction.Suspend(suspend.account(), false))
+                        : command);
+        assertChanged(barred, "status suspended in place of lost");
+    }
+
+    @Test
     void aQuorumThatLeavesBidsOutOfTheRowsIsCaughtAndTheirReceiptsProveIt() {
         publishFalsely(
+                day.auction(),
                 cut().stream()
                         .filter(batch -> batch.batch().header().count() == 0)
                         .toList(),
@@ -428,6 +525,27 @@ class AuditTest {
         assertThat(settle(real).verdict()).isEqualTo(Verdict.UNDECIDED);
         assertThatThrownBy(() -> Complaint.settle(days.cluster, days.quiet, real))
                 .hasMessageContaining("the export is of");
+    }
+
+    private static boolean isRevocation(Command command) {
+        return command instanceof Order order && order.instruction() instanceof Instruction.Revoke;
+    }
+
+    private List<RevealedRow> rows(int shard, Status status) {
+        return new RowList(day.result(), export.read(Export.rows(shard)))
+                .rows()
+                .filter(row -> row.status() == status)
+                .toList();
+    }
+
+    private void assertChanged(Digest named, String how) {
+        assertThat(audit().findings())
+                .filteredOn(
+                        found -> found.kind() == Kind.CHANGED && found.slot().equals(Optional.of(named)))
+                .singleElement()
+                .extracting(Finding::detail)
+                .asString()
+                .contains(how);
     }
 
     private Audit audit() {
@@ -518,8 +636,8 @@ class AuditTest {
     }
 
     /** Has a quorum sign shard 0's rows as made from these batches, with the victim's lane's amounts changed. */
-    private void publishFalsely(List<CheckedBatch> batches, Consumer<long[]> change) {
-        Paging paging = new Paging(Standings.of(new Register(2, 1).add(batches), day.auction(), 0));
+    private void publishFalsely(Auction auction, List<CheckedBatch> batches, Consumer<long[]> change) {
+        Paging paging = new Paging(Standings.of(new Register(2, 1).add(batches), auction, 0));
         Revealed rows = new Revealed(days.auction, List.of(paging.hash(0, 1).open(id -> {
             List<CheckedBatch> own = batches.stream()
                     .filter(batch -> batch.batch().header().lane().equals(id))

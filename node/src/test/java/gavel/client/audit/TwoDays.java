@@ -18,8 +18,9 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Pass;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -49,7 +50,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,7 +59,8 @@ import java.util.stream.Stream;
  * listed after an earlier one has settled, so the second is open in the checkpoint that follows the first.
  */
 final class TwoDays {
-    static final int PLAIN_BIDS = 150;
+    static final int LINES = 150;
+    private static final int BEST_CENTS = 202;
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Money DEPOSIT = new Money(1_000);
 
@@ -69,6 +70,9 @@ final class TwoDays {
     final Export busy;
     final Digest auction;
     final List<ReceiptFile> receipts = new ArrayList<>();
+
+    /** The slots of the south lot in shard 0 that a validator gives anyone shares of. */
+    final List<Digest> shared = new ArrayList<>();
 
     /** What an export with an account's pass in place of the exchange's failed with. */
     final Throwable refusal;
@@ -85,14 +89,31 @@ final class TwoDays {
         try (Network network = new Network(cluster)) {
             Client client = network.client();
             Exchange exchange = client.exchange(LocalRoster.EXCHANGE);
-            List<Sealer.Bidder> bidders = List.of(enrol(exchange, 0), enrol(exchange, 1));
+            List<Sealer.Bidder> bidders =
+                    List.of(enrol(exchange, name("trader", 0)), enrol(exchange, name("trader", 1)));
+            Sealer.Bidder robbed = enrol(exchange, name("robbed", 0));
+            Sealer.Bidder suspended = enrol(exchange, name("suspended", 0));
             Digest before = list(exchange, "earlier", 2).id(cluster);
             client.reader().end(before).join();
             Listing first = list(exchange, "quiet", 2);
             Listing second = list(exchange, "busy", 12);
             auction = second.id(cluster);
-            bidders.forEach(bidder -> bid(client.bidding(auction, second.closeNs(), bidder.shard()), bidder));
+            List<Bidding> shards = IntStream.range(0, 2)
+                    .mapToObj(shard -> client.bidding(auction, second.closeNs(), shard))
+                    .toList();
+            bidders.forEach(bidder -> bid(shards.get(bidder.shard()), bidder));
+            // The first keeps its rank in the tie for the north lot.
+            send(shards.getFirst(), List.of(bid(bidders.getFirst(), 2, 2, BEST_CENTS)));
+            bar(exchange, shards.getFirst(), robbed, suspended);
             client.reader().end(auction).join();
+            for (int page = 0; page < 2; page++) {
+                Entries entries = client.reader()
+                        .shares(2, 0, auction, 1, page)
+                        .join()
+                        .sealed()
+                        .entries();
+                IntStream.range(0, entries.count()).forEach(i -> shared.add(entries.slot(auction, 0, i)));
+            }
             // The export must not need any one validator.
             nodes.removeFirst().close();
             Pass pass = Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs());
@@ -195,19 +216,22 @@ final class TwoDays {
         return nodes;
     }
 
-    private Sealer.Bidder enrol(Exchange exchange, int shard) {
-        String name = Stream.iterate(0, i -> i + 1)
-                .map(i -> "trader-" + i)
+    private String name(String prefix, int shard) {
+        return Stream.iterate(0, i -> i + 1)
+                .map(i -> prefix + "-" + i)
                 .filter(one -> cluster.shardOf(one) == shard)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private Sealer.Bidder enrol(Exchange exchange, String name) {
         SigningKey key = SigningKey.generate(RANDOM);
         exchange.order(new Instruction.Enrol(
                         List.of(new Instruction.Enrolment(name, key.verifyingKey(), Optional.empty()))))
                 .join();
         exchange.order(new Instruction.Credit(name, List.of(new Instruction.Transfer(name, new Money(1_000_000)))))
                 .join();
-        return new Sealer.Bidder(key, shard);
+        return new Sealer.Bidder(key, cluster.shardOf(name));
     }
 
     private static Listing list(Exchange exchange, String name, int seconds) {
@@ -221,29 +245,46 @@ final class TwoDays {
 
     /** Bids of 1 to 150 cents on alternate lots, one over its deposit, a replacement and a withdrawal. */
     private void bid(Bidding bidding, Sealer.Bidder bidder) {
-        Sealer sealer = bidding.sealer();
-        Entries plain = sealer.bids(
-                IntStream.rangeClosed(1, PLAIN_BIDS)
-                        .mapToObj(cents -> draft(bidder, cents, Optional.empty()))
-                        .toList(),
-                RANDOM);
-        IntFunction<Digest> slot = index -> plain.slot(auction, bidder.shard(), index);
-        Entries all = Entries.concat(List.of(
-                plain,
-                sealer.bids(
-                        List.of(
-                                draft(bidder, 5_000, Optional.empty()),
-                                draft(bidder, 200 + 2 * bidder.shard(), Optional.of(Change.first(slot.apply(0))))),
-                        RANDOM),
-                sealer.withdrawal(bidder, 0, Change.first(slot.apply(1)))));
-        List<Fate> fates = Futures.all(bidding.send(all)).join();
+        send(
+                bidding,
+                IntStream.rangeClosed(1, LINES)
+                        .mapToObj(line -> bid(bidder, line, 0, line))
+                        .toList());
+        send(
+                bidding,
+                List.of(
+                        bid(bidder, LINES + 2, 0, 5_000),
+                        bid(bidder, 2, 1, BEST_CENTS),
+                        Sealer.Value.withdrawal(bidder, 0, Line.numbered(4), revision(1), Entries.NO_MARK)));
+    }
+
+    /** Two bids that would win the south lot are barred. The key that replaces the stolen one then bids on its line. */
+    private void bar(Exchange exchange, Bidding bidding, Sealer.Bidder robbed, Sealer.Bidder suspended) {
+        send(bidding, List.of(bid(robbed, 1, 9, 999), bid(suspended, 1, 9, 998)));
+        SigningKey key = SigningKey.generate(RANDOM);
+        exchange.order(new Instruction.Revoke(name("robbed", 0), key.verifyingKey()))
+                .join();
+        exchange.order(new Instruction.Suspend(name("suspended", 0), true)).join();
+        send(bidding, List.of(bid(new Sealer.Bidder(key, 0), 1, 0, 7)));
+    }
+
+    private void send(Bidding bidding, List<Sealer.Value> values) {
+        Entries entries = bidding.sealer().seal(values, RANDOM);
+        List<Fate> fates = Futures.all(bidding.send(entries)).join();
         for (int i = 0; i < fates.size(); i++) {
             receipts.add(new ReceiptFile(
-                    all.slot(auction, bidder.shard(), i), ((Fate.Acknowledged) fates.get(i)).receipt()));
+                    entries.slot(auction, values.get(i).bidder().shard(), i),
+                    ((Fate.Acknowledged) fates.get(i)).receipt()));
         }
     }
 
-    private static Sealer.Draft draft(Sealer.Bidder bidder, int cents, Optional<Change> replaces) {
-        return new Sealer.Draft(bidder, cents % 2, new Money(cents), DEPOSIT, replaces);
+    /** Odd lines are on the south lot. */
+    private static Sealer.Value bid(Sealer.Bidder bidder, int line, int ms, int cents) {
+        return Sealer.Value.bid(
+                bidder, line % 2, Line.numbered(line), revision(ms), Entries.NO_MARK, new Money(cents), DEPOSIT);
+    }
+
+    private static Revision revision(int ms) {
+        return new Revision(Revision.LEAST + ms);
     }
 }

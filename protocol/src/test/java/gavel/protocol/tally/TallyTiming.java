@@ -1,9 +1,12 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.bid.Revision;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.tally.MadeUpDay.Entry;
+import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -14,11 +17,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Gives one thread's processor time for each step in the tally of a standard day. The first round is that of a validator
- * that has had no time to warm up, which is why this is not a JMH benchmark.
+ * that has had no time to warm up, which is why this is not a JMH benchmark. The argument is one of the {@link Shape}s.
  */
 public final class TallyTiming {
     private static final int BIDS = 1_500_000;
@@ -29,25 +31,38 @@ public final class TallyTiming {
     private static final int BATCHES_PER_JOB = 200;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    private enum Shape {
+        /** Every entry starts a line. */
+        FIRST_BIDS,
+        /** Half the entries change an earlier one. */
+        CHANGES,
+        /** The same, and no account could pay for all that it sent. */
+        TIGHT_FUNDS,
+        /** What liars could file: one line, in no order. */
+        ONE_LINE
+    }
+
     private TallyTiming() {}
 
     public static void main(String[] args) {
+        Shape shape = args.length == 0 ? Shape.FIRST_BIDS : Shape.valueOf(args[0]);
+        long fundsCents = shape == Shape.TIGHT_FUNDS ? 1_800_000 : 1L << 40;
         SplittableRandom random = new SplittableRandom();
         MadeUpDay day = new MadeUpDay(
-                1, LOTS, LongStream.generate(() -> 1L << 40).limit(ACCOUNTS).toArray());
-        MadeUpDay.Shard cut =
-                day.cut(0, Stream.generate(() -> bid(random)).limit(BIDS).toList(), 21, 18, random, _ -> {});
+                1, LOTS, LongStream.generate(() -> fundsCents).limit(ACCOUNTS).toArray());
+        MadeUpDay.Shard cut = day.cut(0, entries(shape, random), 21, 18, random, _ -> {});
         // Each lane runs behind by a time of its own, of up to a few jobs.
         List<List<CheckedBatch>> arriving = cut.batches().stream()
                 .sorted(Comparator.comparingLong(checked -> checked.batch().stampNs()
                         + 15L * checked.batch().header().lane().owner()))
                 .gather(Gatherers.windowFixed(BATCHES_PER_JOB))
                 .toList();
-        System.gc();
         for (int round = 1; round <= 3; round++) {
             System.out.print("round " + round + ", in ms:");
+            long emptyBytes = usedBytes();
             Register register = new Register(LOTS, random.nextLong());
             timed("register", () -> arriving.stream().map(register::add).toList());
+            System.out.print(" (" + (usedBytes() - emptyBytes) / BIDS + " bytes an entry)");
             Standings standings = timed("| standings", () -> Standings.of(register, day.auction, 0));
             Paging paging = timed("names", () -> new Paging(standings));
             List<HashedPages> pages = timed("pages", () -> inParts(part -> paging.hash(part, PARTS)));
@@ -69,20 +84,41 @@ public final class TallyTiming {
         }
     }
 
-    /** A tenth of the bids go to the busiest lot, and a twentieth come from the busiest account. */
-    private static Entry bid(RandomGenerator random) {
-        int account = random.nextInt(20) == 0 ? 0 : random.nextInt(ACCOUNTS);
-        int lot = random.nextInt(10) == 0 ? 0 : random.nextInt(LOTS);
+    private static List<Entry> entries(Shape shape, RandomGenerator random) {
+        List<Entry> entries = new ArrayList<>();
+        while (entries.size() < BIDS) {
+            boolean starts =
+                    entries.isEmpty() || shape == Shape.FIRST_BIDS || (shape != Shape.ONE_LINE && random.nextBoolean());
+            long revision = Revision.LEAST + (shape == Shape.ONE_LINE ? random.nextInt(BIDS) : entries.size());
+            if (starts) {
+                // A tenth of the lines are on the busiest lot, and a twentieth are the busiest account's.
+                int account = random.nextInt(20) == 0 ? 0 : random.nextInt(ACCOUNTS);
+                int lot = random.nextInt(10) == 0 ? 0 : random.nextInt(LOTS);
+                entries.add(bid(account, lot, Optional.of(new Digest(0, 1 + entries.size(), 0, 0)), revision, random));
+            } else {
+                Entry earlier = entries.get(random.nextInt(entries.size()));
+                entries.add(bid(earlier.account(), earlier.lot(), earlier.replaces(), revision, random));
+            }
+        }
+        return entries;
+    }
+
+    private static Entry bid(int account, int lot, Optional<Digest> line, long revision, RandomGenerator random) {
         return new Entry(
                 account,
                 lot,
                 100_000,
                 random.nextInt(1000) * 100L,
-                Optional.empty(),
-                0,
+                line,
+                revision,
                 false,
                 true,
                 MadeUpDay.slot(random));
+    }
+
+    private static long usedBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     private static <T> List<T> inParts(IntFunction<T> job) {

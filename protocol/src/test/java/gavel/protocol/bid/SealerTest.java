@@ -1,0 +1,162 @@
+package gavel.protocol.bid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.group.Scalar;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Money;
+import gavel.protocol.Roster;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SealerTest {
+    private static final Digest MONDAY = new Digest(1, 0, 0, 0);
+    private static final Digest TUESDAY = new Digest(2, 0, 0, 0);
+    private static final Revision NOW = Revision.at(1_800_000_000_000_000_000L);
+    private static final Money DEPOSIT = new Money(500);
+    private static final long NONE = Amounts.UNOPENABLE;
+
+    private final Random random = new Random(1);
+    private final Cluster cluster = cluster();
+    private final Sealer sealer = new Sealer(cluster, MONDAY);
+    private final Sealer.Bidder anna = new Sealer.Bidder(SigningKey.generate(random), 0);
+    private final Sealer.Bidder bert = new Sealer.Bidder(SigningKey.generate(random), 0);
+
+    @Test
+    void aKeyReadsBackItsOwnReadableBidsAndNothingElse() {
+        Entries entries = Entries.concat(List.of(
+                sealer.seal(
+                        List.of(
+                                bid(anna, 190),
+                                Sealer.Value.withdrawal(anna, 0, Line.FIRST, NOW, Entries.NO_MARK),
+                                bid(bert, 50),
+                                bid(anna, 0)),
+                        random),
+                sealer.sealWriteOnly(List.of(bid(anna, 70)), random),
+                sealer.bids(List.of(new Sealer.Draft(anna, 0, new Money(80), DEPOSIT, Optional.empty())), random)));
+        assertThat(new Scrutiny(cluster.key(), MONDAY, 0).of(entries))
+                .allMatch(finding -> finding.flaw().isEmpty());
+        assertThat(sealer.readBack(anna.key(), entries)).containsExactly(190, NONE, NONE, 0, NONE, NONE);
+        assertThat(sealer.readBack(bert.key(), entries)).containsExactly(NONE, NONE, 50, NONE, NONE, NONE);
+        assertThat(new Sealer(cluster, TUESDAY).readBack(anna.key(), entries)).containsOnly(NONE);
+    }
+
+    @Test
+    void batchesWithNoBidAreSealedAndRead() {
+        Entries withdrawal =
+                sealer.seal(List.of(Sealer.Value.withdrawal(anna, 0, Line.FIRST, NOW, Entries.NO_MARK)), random);
+        assertThat(sealer.readBack(anna.key(), withdrawal)).containsExactly(NONE);
+        assertThat(sealer.readBack(anna.key(), sealer.seal(List.of(), random))).isEmpty();
+    }
+
+    @Test
+    void twoAmountsGetTwoRsEvenIfARestoredMachineDrawsTheSameBytes() {
+        Entries one = sealer.seal(List.of(bid(anna, 190)), new Random(7));
+        Entries other = sealer.seal(List.of(bid(anna, 50)), new Random(7));
+        assertThat(one.ciphertext(0).u()).isNotEqualTo(other.ciphertext(0).u());
+    }
+
+    @Test
+    void anUnchangedPriceDoesNotLookUnchanged() {
+        Entries twice = sealer.seal(List.of(bid(anna, 190), bid(anna, 190)), random);
+        assertThat(twice.ciphertext(0).u()).isNotEqualTo(twice.ciphertext(1).u());
+    }
+
+    @Test
+    void everyByteOfTheHeaderGoesIntoR() {
+        KeySecrets secrets = new KeySecrets(anna.key(), MONDAY);
+        byte[] header = new byte[Entries.U_AT];
+        Scalar r = secrets.randomness(header, 0);
+        for (int at = 0; at < header.length; at++) {
+            byte[] changed = header.clone();
+            changed[at] = 1;
+            assertThat(secrets.randomness(changed, 0)).isNotEqualTo(r);
+        }
+    }
+
+    @Test
+    void marksAndFurtherLinesDifferBetweenKeysAuctionsAndLots() {
+        List<KeySecrets> secrets = List.of(
+                new KeySecrets(anna.key(), MONDAY),
+                new KeySecrets(anna.key(), TUESDAY),
+                new KeySecrets(bert.key(), MONDAY));
+        assertThat(secrets.stream().flatMap(one -> Stream.of(one.mark(0, "a"), one.mark(1, "a"), one.mark(0, "b"))))
+                .doesNotHaveDuplicates();
+        assertThat(secrets.stream()
+                        .flatMap(one -> Stream.of(
+                                one.furtherLine(0, DEPOSIT, "", 0),
+                                one.furtherLine(1, DEPOSIT, "", 0),
+                                one.furtherLine(0, Money.ZERO, "", 0),
+                                one.furtherLine(0, DEPOSIT, "a", 0),
+                                one.furtherLine(0, DEPOSIT, "", 1))))
+                .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Revision.LEAST, 0x55_5555_5555L, Revision.MOST})
+    void noFieldOfAHeaderDisturbsAnother(long revision) {
+        Line line = new Line(-1, -2);
+        for (Money deposit : List.of(Money.ZERO, new Money(Money.MAX_CENTS - 1), Money.MAX)) {
+            Entries entry = sealer.seal(
+                    List.of(Sealer.Value.bid(anna, 65_535, line, new Revision(revision), -3, Money.MAX, deposit)),
+                    random);
+            Digest slot = entry.slot(MONDAY, 0, 0);
+            assertThat(AccountLines.Entry.of(entry, 0, slot, NONE))
+                    .isEqualTo(new AccountLines.Entry(
+                            65_535, line, new Precedence(revision, false, slot), NONE, deposit.cents()));
+            assertThat(entry.mark(0)).isEqualTo(-3);
+            assertThat(entry.key(0)).isEqualTo(anna.key().verifyingKey());
+            assertThat(entry.isRetired(0)).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, 0, 1_800_000_000_000_000_000L, Long.MAX_VALUE})
+    void aLineCanBeChangedOver65535TimesWhateverTheTime(long timeNs) {
+        Revision revision = Revision.at(timeNs);
+        for (int change = 0; change < 65_536; change++) {
+            revision = Revision.at(timeNs).above(revision.value());
+        }
+        assertThat(revision.value()).isEqualTo(Revision.at(timeNs).value() + 65_536);
+    }
+
+    @Test
+    void aMillisecondLaterIsHigher() {
+        assertThat(Revision.at(1_800_000_000_001_000_000L).value()).isEqualTo(NOW.value() + 1);
+    }
+
+    @Test
+    void aLineReadsBackFromItsText() {
+        for (Line line : List.of(Line.FIRST, new Line(0, Long.MAX_VALUE), new Line(0, 0), new Line(-1, 7))) {
+            assertThat(Line.parse(line.toString())).isEqualTo(line);
+        }
+    }
+
+    private static Sealer.Value bid(Sealer.Bidder bidder, long cents) {
+        return Sealer.Value.bid(bidder, 0, Line.FIRST, NOW, Entries.NO_MARK, new Money(cents), DEPOSIT);
+    }
+
+    private Cluster cluster() {
+        List<SigningKey> keys =
+                Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
+        List<Roster.Member> members = Stream.of(0, 1, 2)
+                .map(i -> new Roster.Member(
+                        "v" + i,
+                        keys.get(i).verifyingKey(),
+                        new Digest(i, 0, 0, 0),
+                        List.of(new Roster.Endpoint("localhost", 1, 2))))
+                .toList();
+        Roster roster = new Roster("test", 1, 2, 1, keys.getFirst().verifyingKey(), members);
+        return new Cluster(
+                roster,
+                Ceremony.runInMemory(roster.id(), 2, keys, random).getFirst().key());
+    }
+}
