@@ -1,6 +1,6 @@
 # "Earliest acknowledgment" is not exact, and a liar can bias a tie
 
-**Found by** a model reviewer of the ticks, by reading. It is open, and has no full fix.
+**Found by** a model reviewer of the ticks, by reading. It is a limit of promise 4, since no design without agreement on each bid can end it.
 
 **How it shows.** An owner that lies can keep back a certificate with an earlier stamp, and record it after its batch has receipts. The batch then ranks before a rival whose receipt is earlier.
 Its cut can give any stamp before the close to a batch that has no receipt, and it can decide late whether such a batch counts. It sees no other amount when it chooses.
@@ -22,6 +22,22 @@ said 120 ms and the bid ranked at 10. Each way out gives a liar more:
 - If a late record is refused, then so is a slow honest one, and voters cannot agree on which is late.
 
 It also cost time. In the simulated rush the median wait rose from 72 to 104 ms, and the longest with 7 validators gone from 237 to 330. So it was dropped.
+
+**A second attempt, on paper,** came with lines. A revision is a time in the entry's own signed bytes, so it has one value whoever carries the entry. Ties could go by that.
+
+| the sender writes | why it fails |
+| --- | --- |
+| a time that has passed, as a revision is | Nothing stops it from writing the moment of the listing. Every tie would go to whoever lies most |
+| the same, and voters refuse an entry that is too old | Honest voters disagree at the edge, and a refused batch stops an honest lane. A bid stored in an outage could never be resent |
+| a time to come, which counts only with a certificate as early | A liar that sits on the entry until then voids the bid, and not just its tie |
+| the same, and a later certificate's stamp counts in its place | Whoever cares about ties writes a time that it will miss, and the stamp moves as it does now |
+
+**The general reason.** Suppose that every receipt of a bid and its row always had one stamp. Two lanes can certify the bid at different times, and either owner may then fall silent.
+Validators would have to choose one of the two stamps, all the same one, before any receipt. That is agreement on each bid. Without a leader it cannot be sure to end in a fixed number of rounds,
+and with one the leader chooses the stamp. A lying leader gains at least what a lying owner does now, and a dead one holds up everybody's receipts.
+
+Nor would it make ties fairer. A liar that may not move its friend forward can hold the rival back until that client tries another validator. So the order of bids that are on their way at
+the same time is the liar's to bend in any design. Of the others it is not: a bid that had its receipt before another was sent ranks first, to within the spread of honest clocks.
 
 What a liar can gain is bounded: a stamp needs a true certificate, so it is no earlier than the moment when honest validators had stored the bid.
 

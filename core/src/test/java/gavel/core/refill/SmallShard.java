@@ -117,7 +117,12 @@ final class SmallShard {
     }
 
     Entries bids() {
-        var draft = new Sealer.Draft(new Sealer.Bidder(anna, 0), 0, new Money(1), new Money(1), Optional.empty());
+        return bids(anna, 1);
+    }
+
+    Entries bids(SigningKey key, long depositCents) {
+        var draft =
+                new Sealer.Draft(new Sealer.Bidder(key, 0), 0, new Money(1), new Money(depositCents), Optional.empty());
         return sealer.bids(Collections.nCopies(BIDS_PER_BATCH, draft), random);
     }
 
