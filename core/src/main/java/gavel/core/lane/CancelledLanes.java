@@ -9,9 +9,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
-import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.StoredBatch;
@@ -183,25 +181,11 @@ public final class CancelledLanes {
         return new LaneStore.Page(LaneStore.Page.wholeAfter(last), highest(all), List.of(), 0);
     }
 
-    /** A store of version 1 has a batch's certificate in the next batch. {@code visitor} sees those batches. */
-    private static List<BatchCertificate> stored(Cluster cluster, LaneStore disk, Consumer<BatchV1> visitor) {
+    /** @param visitor sees the batches of version 1 */
+    private static List<BatchCertificate> stored(Cluster cluster, LaneStore disk, Consumer<StoredBatch> visitor) {
         List<BatchCertificate> certificates = new ArrayList<>();
         disk.pages().forEach(page -> certificates.addAll(page.certificates().certificates(cluster)));
-        disk.scanTipsV1(tip -> certificates.add(BatchCertificate.of(cluster, tip)));
-        Map<LaneId, List<CertifiedHeader>> carried = new TreeMap<>();
-        disk.scanBatchesV1(batch -> {
-            batch.previous()
-                    .ifPresent(below -> carried.computeIfAbsent(batch.signed().lane(), _ -> new ArrayList<>())
-                            .add(below));
-            visitor.accept(batch);
-        });
-        // A batch's digest does not cover the votes that it carries, so a liar may have served it with false ones.
-        carried.values()
-                .forEach(lane -> lane.reversed().stream()
-                        .filter(below -> new CertificateBundle(List.of(), List.of(), List.of(below))
-                                .verify(cluster, disk.auction(), below.header().shard()))
-                        .findFirst()
-                        .ifPresent(tip -> certificates.add(BatchCertificate.of(cluster, tip))));
+        certificates.addAll(disk.v1().certificates(cluster, visitor));
         return certificates;
     }
 

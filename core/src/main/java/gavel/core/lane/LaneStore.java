@@ -2,12 +2,12 @@ package gavel.core.lane;
 
 import gavel.core.Store;
 import gavel.core.Table;
+import gavel.core.legacy.LaneStoreV1;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
-import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Claim;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
@@ -56,16 +56,12 @@ public record LaneStore(Store store, Digest auction) {
     /** Votes in flight that were taken from other validators. */
     private static final Table<Promise> PROMISES = new Table<>("promise-2", Promise.class);
 
-    private static final Table<BatchV1> BATCHES_V1 = new Table<>("batch", BatchV1.class);
-    private static final Table<CertifiedHeader> TIPS_V1 = new Table<>("tip", CertifiedHeader.class);
-    private static final Table<Promise.V1> PROMISES_V1 = new Table<>("promise", Promise.V1.class);
-
     /** Roughly what a batch's header and signature take, and its reading. */
     private static final int BATCH_OVERHEAD_BYTES = 512;
 
     public Optional<StoredBatch> batch(BatchId id) {
         Object[] key = {auction, id.lane(), id.number(), id.digest()};
-        return BATCHES.get(store, key).map(StoredBatch.class::cast).or(() -> BATCHES_V1.get(store, key));
+        return BATCHES.get(store, key).map(StoredBatch.class::cast).or(() -> LaneStoreV1.BATCHES.get(store, key));
     }
 
     /** A batch that is kept beside the lanes, for peers alone. */
@@ -77,7 +73,7 @@ public record LaneStore(Store store, Digest auction) {
     public List<StoredBatch> batches(LaneId lane, int number) {
         List<StoredBatch> batches = new ArrayList<>();
         BATCHES.scan(store, batches::add, auction, lane, number);
-        BATCHES_V1.scan(store, batches::add, auction, lane, number);
+        LaneStoreV1.BATCHES.scan(store, batches::add, auction, lane, number);
         return batches;
     }
 
@@ -102,7 +98,7 @@ public record LaneStore(Store store, Digest auction) {
         Object[] key = {auction, id.lane(), id.number(), id.digest()};
         switch (batch) {
             case Batch it -> BATCHES.put(store, it, key);
-            case BatchV1 it -> BATCHES_V1.put(store, it, key);
+            case BatchV1 it -> LaneStoreV1.BATCHES.put(store, it, key);
         }
     }
 
@@ -146,26 +142,18 @@ public record LaneStore(Store store, Digest auction) {
 
     /** Visits each lane's batches in order of number. */
     public void scanBatches(Consumer<StoredBatch> visitor) {
-        BATCHES_V1.scan(store, visitor::accept, auction);
+        LaneStoreV1.BATCHES.scan(store, visitor::accept, auction);
         BATCHES.scan(store, visitor::accept, auction);
     }
 
     /** The same for one owner's lanes. */
     void scanBatchesOf(int owner, Consumer<StoredBatch> visitor) {
-        BATCHES_V1.scan(store, visitor::accept, auction, owner);
+        LaneStoreV1.BATCHES.scan(store, visitor::accept, auction, owner);
         BATCHES.scan(store, visitor::accept, auction, owner);
     }
 
-    void scanBatchesV1(Consumer<BatchV1> visitor) {
-        BATCHES_V1.scan(store, visitor, auction);
-    }
-
-    void scanTipsV1(Consumer<CertifiedHeader> visitor) {
-        TIPS_V1.scan(store, visitor, auction);
-    }
-
-    void scanPromisesV1(Consumer<Promise> visitor) {
-        PROMISES_V1.scan(store, visitor::accept, auction);
+    LaneStoreV1 v1() {
+        return new LaneStoreV1(store, auction);
     }
 
     void scanPromises(Consumer<Promise> visitor) {

@@ -346,11 +346,11 @@ final class Replica {
         pages.forEach(page -> take(page.certificates()));
         // Before the batches: one that was fetched may have another signature than its promise.
         disk.scanPromises(promise -> lane(promise.batch().lane()).promise(promise));
-        disk.scanTipsV1(tip -> certify(BatchCertificate.of(self.cluster(), tip)));
+        disk.v1().tips(self.cluster()).forEach(this::certify);
         IntStream.rangeClosed(1, self.cluster().size())
                 .filter(heap::loads)
                 .forEach(owner -> disk.scanBatchesOf(owner, this::load));
-        disk.scanPromisesV1(promise -> lane(promise.batch().lane()).promise(promise));
+        disk.v1().scanPromises(promise -> lane(promise.batch().lane()).promise(promise));
         if (!pages.isEmpty()) {
             pages.getLast().claims().forEach(this::claim);
             ackedNs = pages.getLast().ackedNs();

@@ -1,2 +1,2 @@
-/** What the validator keeps only to close the auctions that a release before 4.0.0 left open. Nothing new passes through it. */
+/** Reads what releases before 4.0.0 stored, and closes the auctions that they left open. Nothing new passes through it. */
 package gavel.core.legacy;
