@@ -10,16 +10,13 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** All that a trader keeps: the account's name, every key that it has had, and its bids. */
+/** All that a trader keeps: the account's name, every key that it has had, an outbox and a cache. */
 public record AccountFolder(Path path, String name) {
     private static final FileFormat<Owner> FORMAT = new FileFormat<>("account", 1, Owner.class, false);
     private static final String OWNER_FILE = "account.json";
     private static final String KEY_PREFIX = "key-";
     private static final String KEY_SUFFIX = ".json";
-    private static final Pattern AUCTION_ID = Pattern.compile("[0-9a-f]{64}");
 
     public record Owner(String account) {}
 
@@ -79,15 +76,13 @@ public record AccountFolder(Path path, String name) {
         }
     }
 
-    /** The auctions that it has bids in. */
-    public List<Digest> auctions() {
-        String[] names = path.resolve("bids")
-                .toFile()
-                .list((_, file) -> AUCTION_ID.matcher(file).matches());
-        return names == null ? List.of() : Stream.of(names).map(Digest::fromHex).toList();
+    /** The outboxes and the caches. */
+    Path auctions() {
+        return path.resolve("auctions");
     }
 
-    Path bids(Digest auction) {
+    /** Where a release before 4.0.0 kept an auction's bids. */
+    Path oldBids(Digest auction) {
         return path.resolve("bids").resolve(auction.toString());
     }
 

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
+import gavel.protocol.bid.Line;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,6 +22,10 @@ public record BidName(String which, String lot, String reference, String line, O
 
     static final Pattern SLOT_START = Pattern.compile("[0-9a-f]{6,64}");
 
+    public BidName {
+        line = line(line);
+    }
+
     public static BidName of(String which) {
         return new BidName(Texts.clean(which), "", "", "", Optional.empty());
     }
@@ -38,7 +43,7 @@ public record BidName(String which, String lot, String reference, String line, O
                 row.text("slot", BidName::slotStart).orElse(""),
                 row.lot("lot"),
                 row.note("reference", text -> text).orElse(""),
-                row.text("line", text -> text).orElse(""),
+                row.text("line", BidName::line).orElse(""),
                 Optional.of(row.number()));
     }
 
@@ -51,6 +56,10 @@ public record BidName(String which, String lot, String reference, String line, O
         return row.map(number -> "row " + number + ": ").orElse("") + problem;
     }
 
+    String ambiguity(int bids) {
+        return "%d bids have %s: name one by its reference or its slot".formatted(bids, describe());
+    }
+
     /** As it follows "no bid has". */
     String describe() {
         if (lot.isEmpty()) {
@@ -60,6 +69,11 @@ public record BidName(String which, String lot, String reference, String line, O
                 + (reference.isEmpty() ? "" : " and the reference " + Texts.quote(reference))
                 + (line.isEmpty() ? "" : " and the line " + line)
                 + (which.isEmpty() ? "" : " and the slot " + Texts.quote(which));
+    }
+
+    /** Throws unless the text is a line or empty. */
+    static String line(String text) {
+        return text.isEmpty() ? "" : Line.parse(text).toString();
     }
 
     private static String slotStart(String text) {

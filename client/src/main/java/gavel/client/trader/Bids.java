@@ -1,18 +1,35 @@
 package gavel.client.trader;
 
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.client.trader.Outcome.Verdict;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.file.Evidence;
+import gavel.protocol.ledger.Stage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** One account's bids in one auction, with those that wait in its cancelled listings. */
+/**
+ * One account's bids in one auction, from whichever machine, with those that wait in its cancelled listings. Every entry is
+ * on disk before it is sent, and every method is safe to repeat, after a crash too. Thread-safe.
+ */
 public final class Bids {
-    private Bids() {}
+    /** @param doubt present if no quorum could say that the bid has no later change */
+    public record Proof(Evidence evidence, Optional<String> doubt) {}
+
+    private final OwnAuction auction;
+    private final Trader trader;
+
+    Bids(OwnAuction auction) {
+        this.auction = auction;
+        this.trader = auction.trader;
+    }
 
     /** Reads, and makes every check that {@link #send} would. It reports mistakes and slips, and seals nothing. */
     public Plan plan(Request request, Consent consent) {
-        throw new UnsupportedOperationException();
+        return new Command(trader, consent, Progress.NONE, Futures.PATIENCE).plan(auction, request);
     }
 
     /**
@@ -20,12 +37,12 @@ public final class Bids {
      * mistakes and slips, ClusterException if the auction has closed or a needed read failed, UncheckedIOException for the disk.
      */
     public Outcome send(Request request, Consent consent, Progress progress) {
-        throw new UnsupportedOperationException();
+        return send(request, consent, progress, Futures.PATIENCE);
     }
 
     /** The same, but it stops waiting for receipts once none has come for so long. Sending goes on behind it. */
     public Outcome send(Request request, Consent consent, Progress progress, Duration patience) {
-        throw new UnsupportedOperationException();
+        return new Command(trader, consent, progress, patience).send(auction, request);
     }
 
     public Outcome place(List<Wish> wishes, Consent consent, Progress progress) {
@@ -54,55 +71,116 @@ public final class Bids {
 
     /** Withdraws one bid, and throws ClusterException unless that is confirmed. */
     public Outcome withdraw(String which) {
-        throw new UnsupportedOperationException();
+        Outcome outcome = withdraw(List.of(BidName.of(which)), Progress.NONE);
+        Outcome.Row row = outcome.rows().getFirst();
+        if (row.why().isPresent()) {
+            throw new ClusterException(
+                    row.verdict() != Verdict.UNCONFIRMED,
+                    "the withdrawal is not confirmed: " + row.why().get());
+        }
+        return outcome;
     }
 
     /** Reads the cluster and sends nothing. Without a quorum it gives what the folder has, with a doubt. */
     public Statement statement(Progress progress) {
-        throw new UnsupportedOperationException();
+        return statement(read(progress));
     }
 
     /** What the folder has, without the cluster. Its doubt is that of this process's last read. */
     public Statement stored() {
-        throw new UnsupportedOperationException();
+        return statement(auction.survey.last());
     }
 
     /** The bids of a {@link #statement}. It throws if that has a doubt. */
     public List<OwnBid> refresh(Progress progress) {
-        throw new UnsupportedOperationException();
+        Survey.Reading reading = read(progress);
+        Statement statement = statement(reading);
+        reading.shortfall().ifPresent(shortfall -> {
+            throw shortfall;
+        });
+        return statement.bids();
     }
 
     /** Asks one validator for entries that the folder lacks, and reads a quorum if it has any. Cheap enough for every few seconds. */
     public void glance(int validator) {
-        throw new UnsupportedOperationException();
+        if (new ListingRead(trader, auction.info()).hasNewsAt(validator)) {
+            var _ = Survey.await(auction.survey.start());
+        }
     }
 
+    /** Whether {@link #resend} has anything to do. It asks nothing. */
     public boolean hasUnfinished() {
-        throw new UnsupportedOperationException();
+        return auction.look(view -> !view.auction().hasEnded()
+                && view.listings().stream()
+                        .flatMap(words -> words.unproven().stream())
+                        .anyMatch(word -> view.line(word.id).awaits(word)));
     }
 
-    /** Sends this folder's last words that have no receipt. Those on their way already are not sent twice. */
+    /**
+     * Sends this folder's last words that have no receipt, but not those on their way already. It makes no new revision, so
+     * it overrides nothing said since. Once bidding has closed, it only asks.
+     */
     public void resend(Progress progress) {
-        throw new UnsupportedOperationException();
+        if (hasUnfinished() && auction.info().stage() == Stage.OPEN) {
+            new Command(trader, Consent.NONE, progress, Futures.PATIENCE).finish(auction);
+        } else if (hasUnfinished()) {
+            var _ = statement(progress);
+        }
     }
 
-    /** The receipt of a bid's latest change, or the proof of its row. A slot names its own. */
+    /** The receipt of a bid's latest change, or the proof of its row if that was lost. A slot names its own. */
     public Proof evidence(String which) {
-        throw new UnsupportedOperationException();
+        Optional<Evidence> bySlot =
+                auction.look(view -> new Proofs(view).bySlot(which).flatMap(Word::evidence));
+        if (bySlot.isPresent()) {
+            return new Proof(bySlot.get(), Optional.empty());
+        }
+        Survey.Reading reading = read(Progress.NONE);
+        var _ = trader.stores.flush();
+        return auction.look(view -> new Proofs(view).of(which, reading));
     }
-
-    /** @param doubt present if no quorum could say that the bid has no later change */
-    public record Proof(Evidence evidence, Optional<String> doubt) {}
 
     /** The lots' names, from the folder if it has them. */
     public List<String> lots() {
-        throw new UnsupportedOperationException();
+        return terms().listing().lots().stream().map(Listing.Lot::name).toList();
     }
 
     public boolean hasLot(String name) {
-        throw new UnsupportedOperationException();
+        return terms().lot(name).isPresent();
     }
 
-    /** Starts the first read, and returns at once. It is optional. */
-    public void getReady() {}
+    /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
+    public void getReady() {
+        var _ = auction.survey.start().thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
+    }
+
+    private Terms terms() {
+        return new ListingRead(trader, auction.info()).terms();
+    }
+
+    /** A row needs no key, so it is asked for even if the entries could not be. */
+    private Survey.Reading read(Progress progress) {
+        Survey.Reading reading = Survey.await(auction.survey.start());
+        if (auction.info().stage() == Stage.SETTLED) {
+            try {
+                auction.sender.lookUpRows(
+                        () -> Futures.await(trader.client.reader().lot(auction.id, 0))
+                                .summary(),
+                        progress);
+            } catch (ClusterException e) {
+                return new Survey.Reading(reading.shortfall().or(() -> Optional.of(e)), reading.unseen());
+            }
+        }
+        return reading;
+    }
+
+    private Statement statement(Survey.Reading reading) {
+        auction.sender.collect();
+        List<String> unwritten = trader.stores.flush();
+        return auction.look(view -> new Statement(
+                view.auction(),
+                view.lines().flatMap(line -> line.bid().stream()).toList(),
+                view.lines().flatMap(LineView::earlier).toList(),
+                auction.caveats(view, reading, List.of(), unwritten)));
+    }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * @param doubt why they may be out of date, if no quorum could be read
  * @param excess by how much the deposits in all unsettled auctions exceed the funds. Some bids may then be unfunded
- * @param alerts sentences on what the trader has to put right, the excess among them
+ * @param alerts sentences on what the trader has to put right, among them the excess, and a refusal to be read at all
  * @param notes sentences on trouble that changes no answer, such as a cache that could not be written
  */
 public record Caveats(Optional<String> doubt, Optional<Money> excess, List<String> alerts, List<String> notes) {}

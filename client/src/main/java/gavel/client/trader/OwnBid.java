@@ -69,6 +69,23 @@ public record OwnBid(
                         .orElse("");
     }
 
+    /** For a request, which may have the text of a reference that the folder lacks. */
+    OwnBid answering(String text, boolean unconfirmed) {
+        return new OwnBid(
+                slot,
+                lot,
+                line,
+                amount,
+                deposit,
+                reference.isEmpty() ? text : reference,
+                unconfirmed ? State.UNCONFIRMED : state,
+                rank,
+                status,
+                reason,
+                change,
+                remark);
+    }
+
     @Override
     public String toString() {
         return "the bid in slot " + slot;

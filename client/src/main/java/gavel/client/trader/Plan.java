@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.protocol.Money;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,7 +25,7 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
         PASS_OVER,
         /** A bid that waits is placed again. */
         CARRY,
-        /** A bid that waits is not placed again. */
+        /** A bid that waits is not placed again, or one that has changed since a preview is not replaced. */
         LEAVE_OUT
     }
 
@@ -32,6 +33,7 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
      * What is done about one bid.
      *
      * @param from the bid as it was when this was planned, if there was one
+     * @param latest the slot of the last word on its line then, for {@link Repricing#ifLatest}
      * @param amount empty for a withdrawal, and for a bid whose amount cannot be read
      * @param beside the account's other bids on the lot that a new one would stand beside, ten at most
      * @param slips also those that have consent. One without it stops the request, but {@link Request.Again} only leaves that bid out
@@ -43,6 +45,7 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
             String line,
             String reference,
             Optional<OwnBid> from,
+            Optional<Digest> latest,
             Optional<Money> amount,
             Money deposit,
             List<OwnBid> beside,
@@ -51,6 +54,16 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
         /** Names this very bid, for the request that confirms a preview. */
         public BidName name() {
             return from.map(OwnBid::name).orElseGet(() -> BidName.onLine(lot, line));
+        }
+
+        Step leftOut(Optional<String> why) {
+            return new Step(Action.LEAVE_OUT, lot, line, reference, from, latest, amount, deposit, beside, slips, why);
+        }
+
+        /** @param overrides whether the line has a bid that the new one puts out */
+        Step placedBeside(List<OwnBid> others, boolean overrides) {
+            Optional<OwnBid> old = from.filter(_ -> overrides);
+            return new Step(action, lot, line, reference, old, latest, amount, deposit, others, slips, whyLeftOut);
         }
 
         @Override

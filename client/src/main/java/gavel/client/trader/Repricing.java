@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.sheet.Sheet;
 import gavel.protocol.Money;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,14 +10,19 @@ import java.util.Optional;
  * A new amount for a bid.
  *
  * @param deposit empty to keep the bid's
+ * @param ifLatest a preview's {@link Plan.Step#latest}. If the bid has changed since, this row alone is left out
  */
-public record Repricing(BidName bid, Money amount, Optional<Money> deposit) {
+public record Repricing(BidName bid, Money amount, Optional<Money> deposit, Optional<Digest> ifLatest) {
     /** A file of new bids with its amounts edited is such a file. */
     public static final Sheet.Layout<Repricing> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
             List.of("deposit", "reference", "slot", "line"),
             Wish.LISTED,
             row -> new Repricing(BidName.in(row), row.money("amount"), row.optionalMoney("deposit")));
+
+    public Repricing(BidName bid, Money amount, Optional<Money> deposit) {
+        this(bid, amount, deposit, Optional.empty());
+    }
 
     @Override
     public String toString() {

@@ -1,15 +1,36 @@
 package gavel.client.trader;
 
 import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.LotResult;
+import gavel.wire.Digest;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 
-/** One account at work on one cluster. Thread-safe. */
+/**
+ * One account at work on one cluster. Thread-safe. A mistake in what is asked throws IllegalArgumentException, and
+ * trouble with the cluster throws {@link ClusterException}.
+ */
 public final class Trader {
+    final Client client;
+    final int shard;
+    final boolean writeOnly;
+    final Keys keys;
+    final Stores stores;
+    final Catalogue catalogue;
+
     private final AccountFolder folder;
+    private final InstantSource given;
+    private final Map<Digest, OwnAuction> auctions = new ConcurrentHashMap<>();
 
     public Trader(Client client, AccountFolder folder) {
         this(client, folder, InstantSource.system());
@@ -17,12 +38,24 @@ public final class Trader {
 
     /** @param given says when a request was given. Of two that overlap in one folder, the later stands */
     public Trader(Client client, AccountFolder folder, InstantSource given) {
+        this(client, folder, given, false);
+    }
+
+    private Trader(Client client, AccountFolder folder, InstantSource given, boolean writeOnly) {
+        this.client = client;
         this.folder = folder;
+        this.given = given;
+        this.writeOnly = writeOnly;
+        this.shard = client.cluster().shardOf(folder.name());
+        this.keys = new Keys(folder);
+        this.stores = new Stores(folder, shard);
+        this.catalogue =
+                new Catalogue(folder.auctions().resolve(client.cluster().id() + ".cache"));
     }
 
     /** One whose amounts nobody can read back with the key. Only its own folder has them until the close. */
     public static Trader writeOnly(Client client, AccountFolder folder) {
-        throw new UnsupportedOperationException();
+        return new Trader(client, folder, InstantSource.system(), true);
     }
 
     public String name() {
@@ -33,37 +66,84 @@ public final class Trader {
         return folder;
     }
 
+    /** Asks with a key that the cluster takes. The client's connections then prove the account with that key. */
     public AccountInfo account() {
-        throw new UnsupportedOperationException();
+        return account(client.reader()::account);
     }
 
+    /** The same once the validators have counted every bid and change that has a receipt by now. */
     public AccountInfo countedAccount() {
-        throw new UnsupportedOperationException();
+        return account(client.reader()::countedAccount);
     }
 
     /** Asks the cluster for every auction, oldest first, and keeps the answer for {@link #knownAuctions}. */
     public List<AuctionInfo> auctions() {
-        throw new UnsupportedOperationException();
+        List<AuctionInfo> listed = Futures.await(client.reader().auctions());
+        catalogue.hear(listed);
+        return listed;
     }
 
     /** As the folder last heard them. It asks nothing, so it serves in an outage. */
     public List<AuctionInfo> knownAuctions() {
-        throw new UnsupportedOperationException();
+        return catalogue.all();
     }
 
     /** The known auctions that have not ended and where {@link Bids#resend} has something to do. It asks nothing. */
     public List<AuctionInfo> unfinished() {
-        throw new UnsupportedOperationException();
+        return knownAuctions().stream()
+                .filter(auction -> !auction.hasEnded() && new Bids(auction(auction.id())).hasUnfinished())
+                .toList();
     }
 
-    /** The same for every call about one auction. It asks nothing. */
+    /** It asks nothing. All calls about one auction share their reads, writes and requests. */
     public Bids bids(AuctionInfo auction) {
-        throw new UnsupportedOperationException();
+        catalogue.hear(auction);
+        OwnAuction own = auction(auction.id());
+        if (auction.stage() == Stage.OPEN) {
+            var _ = own.sender.bidding();
+        }
+        return new Bids(own);
     }
 
-    public void warmUp() {}
+    /** Has the JVM compile the sealing of bids, on another thread. It is optional, and shortens the first call with many. */
+    public void warmUp() {
+        Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster()));
+    }
 
+    /** The lots that the account won, from the verified result. It pays each one's winning amount. */
     public List<LotResult> winnings(AuctionInfo auction) {
-        throw new UnsupportedOperationException();
+        return Futures.await(client.reader().result(auction.id())).result().lots().stream()
+                .filter(lot -> lot.winner()
+                        .filter(offer -> offer.account().equals(name()))
+                        .isPresent())
+                .toList();
+    }
+
+    /** Of one that the catalogue has heard of. */
+    OwnAuction auction(Digest id) {
+        return auctions.computeIfAbsent(id, _ -> new OwnAuction(this, id));
+    }
+
+    Sender sender(Digest auction) {
+        return auction(auction).sender;
+    }
+
+    Sealing sealing(Digest auction) {
+        return new Sealing(client.cluster(), auction, shard);
+    }
+
+    long nowNs() {
+        return Times.toNs(given.instant());
+    }
+
+    private AccountInfo account(BiFunction<String, SigningKey, CompletableFuture<AccountInfo>> read) {
+        keys.reload();
+        AccountInfo account = keys.withAny(key -> {
+            AccountInfo answer = Futures.await(read.apply(name(), key));
+            client.identify(name(), key);
+            return answer;
+        });
+        catalogue.hear(account);
+        return account;
     }
 }

@@ -29,7 +29,7 @@ public record Wish(
                     row.money("amount"),
                     row.optionalMoney("deposit"),
                     row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
-                    row.text("line", text -> text).orElse(""),
+                    row.text("line", BidName::line).orElse(""),
                     Optional.of(row.number())));
 
     private static final int MAX_REFERENCE_LENGTH = 200;
@@ -37,6 +37,7 @@ public record Wish(
     public Wish {
         Names.checkLot(lot);
         checked(reference);
+        line = BidName.line(line);
     }
 
     public Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {

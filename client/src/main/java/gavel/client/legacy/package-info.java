@@ -1,0 +1,2 @@
+/** Reads what earlier releases stored. Nothing here writes. */
+package gavel.client.legacy;

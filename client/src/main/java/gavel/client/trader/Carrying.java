@@ -1,0 +1,129 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Plan.Action;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finishes lines' last words. One that counts is sent again, and any other is copied into the present listing. */
+final class Carrying {
+    /**
+     * What stands in the way of finishing a word.
+     *
+     * @param obstacle no consent removes it
+     */
+    record Check(Optional<String> obstacle, List<Slip> slips) {}
+
+    private final Planner planner;
+    private final View view;
+
+    Carrying(Planner planner) {
+        this.planner = planner;
+        this.view = planner.view;
+    }
+
+    void again(List<BidName> without) {
+        Set<LineId> leftOut = new HashSet<>();
+        Finder finder = new Finder(view);
+        for (BidName name : without) {
+            List<LineView> lines = finder.find(name, Set.of()).lines();
+            if (lines.isEmpty()) {
+                planner.mistake(name.mistake("no bid has " + name.describe()));
+            }
+            lines.forEach(line -> leftOut.add(line.id()));
+        }
+        view.lines()
+                .filter(line -> !line.all().stream().allMatch(view::counts))
+                .forEach(line -> line.suspect().or(line::top).ifPresent(last -> again(line, last, leftOut)));
+    }
+
+    /** A replacement was checked when it was given, so only an obstacle stops it. */
+    void unfinished() {
+        for (Words listing : view.listings()) {
+            for (Word word : listing.unproven()) {
+                LineView line = view.line(word.id);
+                if (line.awaits(word) && check(line, word).obstacle().isEmpty()) {
+                    finish(line, word);
+                }
+            }
+        }
+    }
+
+    Check check(LineView line, Word word) {
+        String lot = line.id().lot();
+        if (view.counts(word)) {
+            return new Check(Optional.empty(), List.of());
+        }
+        List<Slip> slips = new ArrayList<>();
+        if (line.suspect().equals(Optional.of(word))) {
+            slips.add(oldKey(word));
+        }
+        Optional<String> obstacle = planner.unlisted(lot);
+        if (!word.isWithdrawal() && word.amount.isEmpty()) {
+            obstacle = obstacle.or(() -> Optional.of("only the folder that sealed it can read its amount"));
+        }
+        if (word.amount.isPresent()) {
+            Money amount = word.amount.get();
+            obstacle = obstacle.or(() -> Planner.uncovered(amount, Optional.of(planner.depositAfter(word))));
+            planner.outOfRange(lot, amount, problem -> "lot " + lot + ": " + problem)
+                    .ifPresent(slips::add);
+        }
+        return new Check(obstacle, slips);
+    }
+
+    static Slip oldKey(Word word) {
+        return Planner.slip(
+                Slip.Kind.OLD_KEY,
+                word.slot.toString(),
+                "lot %s: the last word, a %s, has a key that has been replaced and is not from this folder, so it may be a thief's"
+                        .formatted(word.id.lot(), word.isWithdrawal() ? "withdrawal" : "bid"));
+    }
+
+    /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
+    void finish(LineView line, Word word) {
+        if (view.counts(word)) {
+            planner.send(word);
+            return;
+        }
+        Revision revision = Revision.copyOf(word.precedence.revision());
+        if (line.suspect().equals(Optional.of(word))) {
+            // A thief may have dated it so far ahead that the trader could never change it.
+            Revision now = Revision.at(planner.setting.timeNs());
+            revision = Planner.above(line, new Revision(Math.min(revision.value(), now.value())));
+        }
+        planner.send(new Draft(
+                line.id(), revision, planner.markAfter(word), word.amount, deposit(word), view.reference(word), true));
+    }
+
+    Money deposit(Word word) {
+        return view.counts(word) || word.isWithdrawal() ? word.deposit : planner.depositAfter(word);
+    }
+
+    private void again(LineView line, Word last, Set<LineId> leftOut) {
+        Check check = check(line, last);
+        List<Slip> slips = new ArrayList<>(check.slips());
+        if (!view.counts(last) && !last.isWithdrawal()) {
+            planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
+        }
+        Optional<String> why = check.obstacle()
+                .or(() -> slips.stream()
+                        .filter(slip -> !planner.consent.covers(slip))
+                        .map(Slip::message)
+                        .findFirst());
+        boolean unwanted = leftOut.contains(line.id()) && !view.counts(last) && !last.isWithdrawal();
+        if (why.isEmpty() && !unwanted) {
+            finish(line, last);
+        }
+        // A withdrawal is copied too, against a copy of its bid from a machine that missed it. That is no news.
+        if (line.isLive()) {
+            Action action = last.isWithdrawal() ? Action.WITHDRAW : view.counts(last) ? Action.REPEAT : Action.CARRY;
+            Step step = Planner.step(action, line, view.reference(last), last.amount, deposit(last), slips);
+            planner.add(why.isPresent() || unwanted ? step.leftOut(why.filter(_ -> !unwanted)) : step);
+        }
+    }
+}

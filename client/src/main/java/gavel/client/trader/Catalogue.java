@@ -1,0 +1,122 @@
+package gavel.client.trader;
+
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The cluster's auctions and the account's admissions as last heard, so that a change can be stored in an outage. Thread-safe. */
+final class Catalogue {
+    private final Journal journal;
+    private final Map<Digest, AuctionInfo> auctions = new HashMap<>();
+    private final NavigableMap<Integer, Digest> positions = new TreeMap<>();
+    private final Set<AuctionInfo> written = new HashSet<>();
+    private Fact.Admitted admitted = new Fact.Admitted(Optional.empty(), List.of());
+
+    Catalogue(Path file) {
+        this.journal = new Journal(file);
+    }
+
+    /** Oldest first. */
+    synchronized List<AuctionInfo> all() {
+        journal.unread().forEach(this::apply);
+        return positions.values().stream().map(this::auction).toList();
+    }
+
+    /** Of an auction that has been heard of. */
+    synchronized AuctionInfo auction(Digest id) {
+        return Objects.requireNonNull(auctions.get(id));
+    }
+
+    synchronized boolean hasPosition(Digest id) {
+        return positions.containsValue(id);
+    }
+
+    synchronized Fact.Admitted admitted() {
+        journal.unread().forEach(this::apply);
+        return new Fact.Admitted(
+                admitted.deposit(),
+                admitted.admissions().stream()
+                        .filter(it -> !auctions.containsKey(it.auction())
+                                || !auction(it.auction()).hasEnded())
+                        .toList());
+    }
+
+    /** The listing, after the cancelled ones that it took the place of. */
+    List<AuctionInfo> lineage(Digest id) {
+        List<AuctionInfo> earlier = namesakes(id).stream()
+                .takeWhile(other -> !other.id().equals(id))
+                .toList();
+        Stream<AuctionInfo> cancelled =
+                earlier.reversed().stream().takeWhile(other -> other.stage() == Stage.CANCELLED);
+        return Stream.concat(Stream.of(auction(id)), cancelled).toList().reversed();
+    }
+
+    /** The listing that has taken this one's place, or else this one. */
+    AuctionInfo present(Digest id) {
+        return namesakes(id).stream()
+                .dropWhile(other -> !other.id().equals(id))
+                .reduce((listing, next) -> listing.stage() == Stage.CANCELLED ? next : listing)
+                .orElseGet(() -> auction(id));
+    }
+
+    /** A stage never goes back, though validators that lag may say so. */
+    synchronized void hear(AuctionInfo news) {
+        auctions.merge(news.id(), news, (old, _) -> old.stage().compareTo(news.stage()) < 0 ? news : old);
+    }
+
+    synchronized void hear(List<AuctionInfo> listed) {
+        journal.unread().forEach(this::apply);
+        for (int position = 0; position < listed.size(); position++) {
+            AuctionInfo auction = listed.get(position);
+            if (!written.contains(auction)) {
+                keep(new Fact.Heard(position, auction));
+            }
+        }
+        var _ = journal.flush();
+    }
+
+    synchronized void hear(AccountInfo account) {
+        Fact.Admitted news = new Fact.Admitted(account.balance().deposit(), account.admissions());
+        journal.unread().forEach(this::apply);
+        if (!news.equals(admitted)) {
+            keep(news);
+        }
+        var _ = journal.flush();
+    }
+
+    /** It is empty until the listing's own position is known. */
+    private List<AuctionInfo> namesakes(Digest id) {
+        List<AuctionInfo> all = all();
+        String name = auction(id).name();
+        return hasPosition(id)
+                ? all.stream().filter(other -> other.name().equals(name)).toList()
+                : List.of();
+    }
+
+    private void keep(Fact fact) {
+        apply(fact);
+        journal.keep(fact);
+    }
+
+    private void apply(Fact fact) {
+        if (fact instanceof Fact.Heard(int position, AuctionInfo auction)) {
+            hear(auction);
+            written.add(auction);
+            positions.put(position, auction.id());
+        } else if (fact instanceof Fact.Admitted news) {
+            admitted = news;
+        }
+    }
+}

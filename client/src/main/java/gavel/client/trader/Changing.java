@@ -1,0 +1,199 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Plan.Action;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Plans replacements and withdrawals. Each is sealed even if it changes nothing, to override what may be on its way. */
+final class Changing {
+    private final Planner planner;
+    private final View view;
+    private final Finder finder;
+    private final Set<LineId> claimed = new HashSet<>();
+
+    Changing(Planner planner) {
+        this.planner = planner;
+        this.view = planner.view;
+        this.finder = new Finder(view);
+    }
+
+    void replace(List<Repricing> repricings) {
+        repricings.forEach(row -> planner.noteDeposit(row.amount(), row.deposit()));
+        inTurn(repricings, Repricing::bid, this::replace);
+    }
+
+    void withdraw(List<BidName> names) {
+        inTurn(names, name -> name, this::withdraw);
+    }
+
+    /** A row that gives only a lot means the bid there that no other row names, so those rows are planned last. */
+    private <T> void inTurn(List<T> rows, Function<T, BidName> name, Function<T, Optional<Step>> plan) {
+        Map<Integer, Step> steps = new TreeMap<>();
+        Set<String> namedAlone = new HashSet<>();
+        IntStream.range(0, rows.size())
+                .boxed()
+                .sorted(Comparator.comparing(row -> name.apply(rows.get(row)).isOnlyLot()))
+                .forEachOrdered(row -> {
+                    BidName bid = name.apply(rows.get(row));
+                    if (bid.isOnlyLot() && !namedAlone.add(bid.lot())) {
+                        planner.mistake(bid.mistake("another row names the same bid"));
+                    } else {
+                        plan.apply(rows.get(row)).ifPresent(step -> steps.put(row, step));
+                    }
+                });
+        steps.values().forEach(planner::add);
+    }
+
+    private Optional<Step> replace(Repricing row) {
+        BidName name = row.bid();
+        Finder.Found found = finder.find(name, claimed);
+        Optional<LineView> changed = Stream.concat(found.lines().stream(), found.former().stream())
+                .findFirst()
+                .filter(line -> row.ifLatest().isPresent()
+                        && !row.ifLatest().equals(line.top().map(top -> top.slot)));
+        if (changed.isPresent()) {
+            return changed.map(line -> changedSincePreview(row, line));
+        }
+        if (found.lines().stream().noneMatch(LineView::isLive)) {
+            boolean known = Stream.concat(found.lines().stream(), found.former().stream())
+                    .anyMatch(line -> line.shown().isPresent());
+            return known ? withdrawn(name) : mistake(name, "no bid has " + name.describe());
+        }
+        return only(name, found.lines()).flatMap(line -> {
+            Word old = line.top().or(line::suspect).orElseThrow();
+            if (old.isWithdrawal()) {
+                return withdrawn(name);
+            }
+            String lot = line.id().lot();
+            Money kept = new Carrying(planner).deposit(old);
+            Money deposit = row.deposit().orElse(kept);
+            Optional<String> problem =
+                    planner.unlisted(lot).or(() -> Planner.uncovered(row.amount(), Optional.of(deposit)));
+            if (problem.isPresent()) {
+                return mistake(name, problem.get());
+            }
+            UnaryOperator<String> where =
+                    text -> name.mistake(name.row().isEmpty() ? "lot " + lot + ": " + text : text);
+            boolean sameAmount = view.counts(old) && old.amount.equals(Optional.of(row.amount()));
+            // A deposit that stays was not chosen for this amount, and refusing the amount would tell more than it
+            // does.
+            List<Slip> slips = Stream.concat(
+                            planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
+                            planner
+                                    .telling(lot, row.amount(), deposit, where)
+                                    .filter(_ -> !deposit.equals(kept))
+                                    .stream())
+                    .toList();
+            String reference = reference(name, old);
+            Optional<Money> amount = Optional.of(row.amount());
+            planner.say(line, amount, deposit, planner.markAfter(old), reference);
+            Action action = sameAmount && deposit.equals(kept) ? Action.KEEP : Action.REPLACE;
+            return Optional.of(Planner.step(action, line, reference, amount, deposit, slips));
+        });
+    }
+
+    private Step changedSincePreview(Repricing row, LineView line) {
+        OwnBid bid = line.bid().orElseThrow();
+        Money deposit = row.deposit().orElse(bid.deposit());
+        return Planner.step(Action.REPLACE, line, bid.reference(), Optional.of(row.amount()), deposit, List.of())
+                .leftOut(Optional.of(
+                        "the bid has been " + (line.isWanted() ? "changed" : "withdrawn") + " since the preview"));
+    }
+
+    private Optional<Step> withdraw(BidName name) {
+        Finder.Found found = finder.find(name, claimed);
+        String lot = name.lot().isEmpty() ? name.which() : name.lot();
+        if (found.lines().stream().anyMatch(LineView::isLive)) {
+            return only(name, found.lines()).flatMap(line -> withdraw(name, line));
+        }
+        Stream<LineView> lines = found.lines().stream();
+        if (planner.unlisted(lot).isEmpty() && mayMeanUnseenBid(name, lot)) {
+            LineId unseen = new LineId(lot, name.line().isEmpty() ? Line.FIRST : Line.parse(name.line()));
+            lines = found.lines().isEmpty() || name.reference().isEmpty()
+                    ? Stream.concat(Stream.of(view.line(unseen)), lines)
+                    : lines;
+        }
+        Optional<LineView> line = lines.filter(it -> !claimed.contains(it.id())).findFirst();
+        if (line.isPresent()) {
+            return only(name, List.of(line.get())).flatMap(it -> withdraw(name, it));
+        }
+        if (found.lines().isEmpty() && !found.former().isEmpty()) {
+            return Optional.of(passOver(name, found.former().getFirst()));
+        }
+        return mistake(
+                name, found.lines().isEmpty() ? "no bid has " + name.describe() : "another row names the same bid");
+    }
+
+    /** A first bid may be on its way from another machine, and no read shows it yet. */
+    private boolean mayMeanUnseenBid(BidName name, String lot) {
+        return (name.which().isEmpty() || name.which().equals(lot))
+                && (name.reference().isEmpty()
+                        || view.on(lot).stream().allMatch(line -> line.shown().isEmpty()));
+    }
+
+    private Optional<Step> withdraw(BidName name, LineView line) {
+        Optional<String> unlisted = planner.unlisted(line.id().lot());
+        if (unlisted.isPresent()) {
+            return mistake(name, unlisted.get() + ", so this bid is not placed again");
+        }
+        Optional<Word> old = line.top().or(line::suspect);
+        String reference = old.map(word -> reference(name, word)).orElse(name.reference());
+        long mark = old.map(planner::markAfter)
+                .orElseGet(() -> planner.mark(line.id().lot(), reference));
+        planner.say(line, Optional.empty(), Money.ZERO, mark, reference);
+        return Optional.of(Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of()));
+    }
+
+    /** The bid is gone, and a new one has its line. That must count, or the old one may still stand. */
+    private Step passOver(BidName name, LineView line) {
+        line.top().filter(view::counts).ifPresent(planner::send);
+        return Planner.step(Action.PASS_OVER, line, name.reference(), Optional.empty(), Money.ZERO, List.of());
+    }
+
+    private Optional<LineView> only(BidName name, List<LineView> lines) {
+        if (lines.size() > 1) {
+            return mistake(name, name.ambiguity(lines.size()));
+        }
+        LineView line = lines.getFirst();
+        if (!claimed.add(line.id())) {
+            return mistake(name, "another row names the same bid");
+        }
+        if (name.isOnlyLot() || name.equals(BidName.of(line.id().lot()))) {
+            planner.watch(line.id().lot());
+        }
+        return Optional.of(line);
+    }
+
+    /** A name that found the bid by its mark has the text that the folder lacks. */
+    private String reference(BidName name, Word word) {
+        String known = view.reference(word);
+        return !known.isEmpty() || word.mark == Entries.NO_MARK
+                ? known
+                : Stream.of(name.reference(), name.which())
+                        .filter(text -> view.marks(word.id.lot(), text).contains(word.mark))
+                        .findFirst()
+                        .orElse("");
+    }
+
+    private Optional<Step> withdrawn(BidName name) {
+        return mistake(name, "the bid with " + name.describe() + " was withdrawn: place a new one");
+    }
+
+    private <T> Optional<T> mistake(BidName name, String problem) {
+        planner.mistake(name.mistake(problem));
+        return Optional.empty();
+    }
+}

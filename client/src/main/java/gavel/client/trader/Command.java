@@ -1,0 +1,219 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.sheet.Mistakes;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way: it reads, plans, stores, sends and reads again. */
+final class Command {
+    /** How long a request waits for a read before it goes by the folder, if it may. Near the close it cannot spare so much. */
+    private static final Duration BRIEF = Duration.ofSeconds(1);
+
+    private static final Duration BRIEF_NEAR_CLOSE = Duration.ofMillis(250);
+    private static final Duration NEAR_CLOSE = Duration.ofSeconds(10);
+
+    /** The same for a preview, and for a request that the folder alone would refuse. */
+    private static final Duration LONGER = Duration.ofSeconds(2);
+
+    /**
+     * A plan whose entries are on disk, unless it had mistakes.
+     *
+     * @param sealed those that it made
+     */
+    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed) {
+        List<Word> words() {
+            return Stream.concat(sealed.stream(), planned.resends().stream()).toList();
+        }
+    }
+
+    private record Read(OwnAuction auction, CompletableFuture<Survey.Reading> answer, Survey.Reading soFar) {}
+
+    private final Consent consent;
+    private final Progress progress;
+    private final Duration patience;
+    private final long givenNs;
+    private final long stopwatchNs = System.nanoTime();
+
+    Command(Trader trader, Consent consent, Progress progress, Duration patience) {
+        this.consent = consent;
+        this.progress = progress;
+        this.patience = patience;
+        this.givenNs = trader.nowNs();
+    }
+
+    Plan plan(OwnAuction addressed, Request request) {
+        Read read = read(addressed, request, true);
+        OwnAuction auction = read.auction();
+        Planner.Planned planned = auction.trader.stores.look(
+                () -> Planner.plan(auction.setting(read.soFar(), givenNs, Optional.empty()), request, consent));
+        var _ = auction.trader.stores.flush();
+        return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt());
+    }
+
+    Outcome send(OwnAuction addressed, Request request) {
+        Read read = read(addressed, request, false);
+        Survey.Reading reading = read.soFar();
+        Stored stored = store(read.auction(), request, reading, Optional.empty());
+        if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
+            reading = Survey.await(read.answer(), LONGER);
+            requireReady(read.auction(), request, reading);
+            stored = store(read.auction(), request, reading, Optional.empty());
+        }
+        if (!stored.planned().isClean()) {
+            var _ = addressed.trader.stores.flush();
+            throw refusal(stored.planned(), reading);
+        }
+        Outcome outcome = deliver(stored);
+        return needsRenewal(stored, request, outcome) ? renew(stored.auction(), request, outcome) : outcome;
+    }
+
+    /** Sends the folder's own last words that have no receipt. It reads first only if it has to. */
+    void finish(OwnAuction auction) {
+        Survey.Reading reading = auction.canPlan() ? auction.survey.last() : Survey.await(auction.survey.start());
+        if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
+            var _ = deliver(store(auction, reading, Optional.empty(), Planner::finishing));
+        }
+    }
+
+    private Read read(OwnAuction addressed, Request request, boolean preview) {
+        OwnAuction auction = route(addressed, request);
+        requireOpen(auction, request);
+        CompletableFuture<Survey.Reading> answer = auction.survey.start();
+        boolean hasBeenRead =
+                auction.canPlan() && auction.look(view -> view.present().readNs() > 0);
+        boolean mayGoUnread = isChange(request)
+                || auction.survey.wasEverWhole()
+                || consent.kinds().contains(Slip.Kind.UNREAD)
+                || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
+        Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
+                ? Survey.await(answer, preview ? LONGER : brief(auction))
+                : Survey.await(answer);
+        if (!route(auction, request).equals(auction)) {
+            return read(auction, request, preview);
+        }
+        requireReady(auction, request, reading);
+        return new Read(auction, answer, reading);
+    }
+
+    private static Duration brief(OwnAuction auction) {
+        long nowNs = auction.trader.client.clock().runningNs().orElseGet(auction.trader::nowNs);
+        return auction.info().closeNs() - nowNs < NEAR_CLOSE.toNanos() ? BRIEF_NEAR_CLOSE : BRIEF;
+    }
+
+    private Stored store(OwnAuction auction, Request request, Survey.Reading reading, Optional<Duration> renewedAfter) {
+        return store(auction, reading, renewedAfter, setting -> Planner.plan(setting, request, consent));
+    }
+
+    /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
+    private Stored store(
+            OwnAuction auction,
+            Survey.Reading reading,
+            Optional<Duration> renewedAfter,
+            Function<Setting, Planner.Planned> planner) {
+        auction.sender.collect();
+        return auction.store.write(() -> {
+            Setting setting = auction.setting(reading, givenNs, renewedAfter);
+            Planner.Planned planned = planner.apply(setting);
+            List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
+            List<Fact.Sealed> sealed = auction.trader.sealing(auction.id).seal(drafts, auction.key(), setting);
+            return new Stored(
+                    auction, planned, sealed.stream().map(auction.store::add).toList());
+        });
+    }
+
+    private Outcome deliver(Stored stored) {
+        OwnAuction auction = stored.auction();
+        List<Word> words = stored.words();
+        if (auction.info().stage() != Stage.CANCELLED) {
+            auction.sender.send(words, progress, patience);
+        }
+        CompletableFuture<Survey.Reading> answer = auction.survey.start();
+        // An answer shows that validators are there, and then a true word is worth the wait.
+        boolean answered = auction.look(
+                _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
+        Survey.Reading reading = Survey.await(answer, answered ? patience : BRIEF);
+        auction.sender.collect();
+        List<String> unwritten = auction.trader.stores.flush();
+        return auction.look(view -> new Verdicts(stored, view, reading).outcome(unwritten));
+    }
+
+    /** Whether it was sealed without the validators' time, or for a key or a listing that has since proved to be out of use. */
+    private static boolean needsRenewal(Stored stored, Request request, Outcome outcome) {
+        OwnAuction auction = stored.auction();
+        return outcome.caveats().doubt().isEmpty()
+                && route(auction, request).info().stage() == Stage.OPEN
+                && auction.look(
+                        view -> stored.sealed().stream().anyMatch(word -> word.isUntimed() || !view.counts(word)));
+    }
+
+    /** Gives the request once more, dated when it was first given, for the very bids that it meant then. */
+    private Outcome renew(OwnAuction addressed, Request request, Outcome first) {
+        try {
+            Request pinned = Renewal.pinned(request, first);
+            Read read = read(addressed, pinned, false);
+            Duration since = Duration.ofNanos(System.nanoTime() - stopwatchNs);
+            Stored stored = store(read.auction(), pinned, read.soFar(), Optional.of(since));
+            return stored.planned().isClean() ? Renewal.merged(request, first, deliver(stored)) : first;
+        } catch (ClusterException | IllegalArgumentException | UncheckedIOException _) {
+            // The first entries are stored, and their verdicts say that they are not confirmed.
+            return first;
+        }
+    }
+
+    /** A change goes to the listing that has taken a cancelled one's place, where it is the bid's last word. */
+    private static OwnAuction route(OwnAuction auction, Request request) {
+        return isChange(request) ? auction.present() : auction;
+    }
+
+    private static boolean isChange(Request request) {
+        return request instanceof Request.Replace || request instanceof Request.Withdraw;
+    }
+
+    private static void requireOpen(OwnAuction auction, Request request) {
+        AuctionInfo info = auction.info();
+        if (info.stage() != Stage.OPEN && !(info.stage() == Stage.CANCELLED && isChange(request))) {
+            throw new ClusterException(
+                    true,
+                    info.name()
+                            + info.reason()
+                                    .map(reason -> " was cancelled: " + reason)
+                                    .orElse(" has closed. Bids given before may count: 'gavel bid list' shows them"));
+        }
+    }
+
+    private static void requireReady(OwnAuction auction, Request request, Survey.Reading reading) {
+        requireOpen(auction, request);
+        reading.shortfall().filter(it -> it.isRefusal() || !auction.canPlan()).ifPresent(shortfall -> {
+            throw nothingSent(shortfall.isRefusal(), shortfall.getMessage());
+        });
+        if (auction.look(view -> view.present().isOld())) {
+            throw nothingSent(true, auction.info().name() + " was listed before 4.0.0, and takes no more entries");
+        }
+    }
+
+    /** What the folder alone finds wrong may be right, so that is the cluster's trouble and not the trader's. */
+    private static RuntimeException refusal(Planner.Planned planned, Survey.Reading reading) {
+        boolean onlyUnread = planned.unallowed().stream().allMatch(slip -> slip.kind() == Slip.Kind.UNREAD);
+        if (reading.doubt().isEmpty() || (planned.mistakes().isEmpty() && !onlyUnread)) {
+            return new NothingSent(planned.mistakes(), planned.unallowed());
+        }
+        return nothingSent(
+                false,
+                planned.mistakes().isEmpty()
+                        ? planned.unallowed().getFirst().message()
+                        : Mistakes.describe(reading.doubt().get() + ". By what the folder knows", planned.mistakes()));
+    }
+
+    private static ClusterException nothingSent(boolean refusal, @Nullable String why) {
+        return new ClusterException(refusal, "nothing was sent or stored: " + why);
+    }
+}

@@ -1,0 +1,26 @@
+package gavel.client.trader;
+
+import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
+import java.util.Optional;
+
+/**
+ * A line's new value, before it is sealed.
+ *
+ * @param amount empty in a withdrawal
+ * @param reference the text behind the mark, if the folder has it
+ * @param timed see {@link Fact.Sealed}
+ */
+record Draft(
+        LineId id,
+        Revision revision,
+        long mark,
+        Optional<Money> amount,
+        Money deposit,
+        String reference,
+        boolean timed) {
+    @Override
+    public String toString() {
+        return "a value of " + id;
+    }
+}

@@ -1,0 +1,84 @@
+package gavel.client.trader;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.tally.ProvedRow;
+import gavel.protocol.tally.RevealedRow;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import gavel.wire.Tag;
+import java.util.List;
+import java.util.Optional;
+
+/** One thing that a {@link Journal} keeps. It is public only for its encoding. A new kind needs a new version there. */
+public sealed interface Fact {
+    /** What one write holds. */
+    record Batch(List<Fact> facts) {}
+
+    /**
+     * An entry that this folder sealed. The outbox has nothing else.
+     *
+     * @param givenNs when the trader asked for it, by this machine's clock
+     * @param timed whether its revision is the validators' time then, and not that of an older read
+     */
+    @Tag(1)
+    record Sealed(Entries entry, String lot, Optional<Money> amount, String reference, long givenNs, boolean timed)
+            implements Fact {}
+
+    /** An entry that validators showed. */
+    @Tag(2)
+    record Found(Entries entry, String lot, Optional<Money> amount) implements Fact {}
+
+    /** Receipts from one batch, which share its certificate. */
+    @Tag(3)
+    record Receipts(CertifiedHeader certificate, List<Leaf> leaves) implements Fact {}
+
+    record Leaf(Digest slot, MerkleTree.Path path) {}
+
+    /** It never counts if the reason is final. */
+    @Tag(4)
+    record TurnedAway(Digest slot, Reason reason) implements Fact {}
+
+    /** The proof is kept only where it has to serve as the receipt. */
+    @Tag(5)
+    record Revealed(Digest slot, RevealedRow row, Optional<ProvedRow> proof) implements Fact {}
+
+    @Tag(6)
+    record Excluded(Digest slot) implements Fact {}
+
+    @Tag(7)
+    record Listed(Listing listing) implements Fact {}
+
+    /**
+     * A quorum was read at this time of the validators'.
+     *
+     * @param voided the keys whose entries are out of the listing
+     * @param unshown how many entries the folder lacks, if the listing is from before lines
+     */
+    @Tag(8)
+    record Read(long timeNs, List<VerifyingKey> voided, boolean hasLines, int unshown) implements Fact {}
+
+    /** A quorum was read after the listing's end. The count shows if the folder has lost an entry since. */
+    @Tag(9)
+    record Complete(int entries) implements Fact {}
+
+    /** An auction, with its position among the cluster's. */
+    @Tag(10)
+    record Heard(int position, AuctionInfo auction) implements Fact {}
+
+    /** The account's flat deposit, and the auctions that it may bid in. */
+    @Tag(11)
+    record Admitted(Optional<Money> deposit, List<AccountInfo.Admission> admissions) implements Fact {
+        Optional<AccountInfo.Admission> to(Digest auction) {
+            return admissions.stream()
+                    .filter(it -> it.auction().equals(auction))
+                    .findFirst();
+        }
+    }
+}

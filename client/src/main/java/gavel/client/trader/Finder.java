@@ -1,0 +1,135 @@
+package gavel.client.trader;
+
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the lines that a trader's names mean. */
+final class Finder {
+    /**
+     * The bids that fit a name.
+     *
+     * @param lines those whose present bid fits. If any of them is live, it has only those
+     * @param former those where only an earlier bid fits
+     */
+    record Found(List<LineView> lines, List<LineView> former) {}
+
+    private final View view;
+
+    // Each index is made when it is first needed, so that many names take linear time, and one name little.
+    private final Map<String, Map<Long, List<Word>>> byMark = new HashMap<>();
+    private final Map<String, NavigableMap<String, Word>> bySlot = new HashMap<>();
+    private final Map<LineId, Set<Word>> ofPresentBid = new HashMap<>();
+    private final Map<String, List<Word>> byText = new HashMap<>();
+    private @Nullable List<String> lotsWithOthersReferences;
+
+    Finder(View view) {
+        this.view = view;
+    }
+
+    /** @param claimed lines that other rows name, which a name that gives only a lot does not mean */
+    Found find(BidName name, Set<LineId> claimed) {
+        Set<LineView> lines = new LinkedHashSet<>();
+        Set<LineView> former = new LinkedHashSet<>();
+        for (Word word : fitting(name)) {
+            LineView line = view.line(word.id);
+            if (!name.isOnlyLot() || !claimed.contains(word.id)) {
+                // A list shows the bid that stands until a new one on its line has a receipt, and gives its slot.
+                boolean listed = name.which().equals(word.slot.toString())
+                        && line.shown().equals(Optional.of(word));
+                boolean present = listed
+                        || line.suspect().filter(word::equals).isPresent()
+                        || ofPresentBid
+                                .computeIfAbsent(word.id, _ -> Set.copyOf(line.ofPresentBid()))
+                                .contains(word);
+                (present ? lines : former).add(line);
+            }
+        }
+        List<LineView> live = lines.stream().filter(LineView::isLive).toList();
+        return new Found(live.isEmpty() ? List.copyOf(lines) : live, List.copyOf(former));
+    }
+
+    /** The entries whose slots begin so, on any lot if that is empty. */
+    Collection<Word> withSlot(String lot, String text) {
+        String start = text.toLowerCase(Locale.ROOT);
+        if (!BidName.SLOT_START.matcher(start).matches()) {
+            return List.of();
+        }
+        NavigableMap<String, Word> slots = bySlot.computeIfAbsent(lot, _ -> {
+            NavigableMap<String, Word> all = new TreeMap<>();
+            (lot.isEmpty() ? view.lots().flatMap(this::on) : on(lot))
+                    .forEach(word -> all.put(word.slot.toString(), word));
+            return all;
+        });
+        return slots.subMap(start, start + "g").values();
+    }
+
+    private Collection<Word> fitting(BidName name) {
+        String lot = name.lot();
+        List<Collection<Word>> parts = new ArrayList<>();
+        if (!name.which().isEmpty()) {
+            String which = name.which();
+            parts.add(Stream.of(
+                            withSlot(lot, which).stream(),
+                            lot.isEmpty() || lot.equals(which) ? on(which) : Stream.<Word>empty(),
+                            withReference(lot, which).stream())
+                    .flatMap(words -> words)
+                    .toList());
+        }
+        if (!name.line().isEmpty() && !lot.isEmpty()) {
+            parts.add(view.line(new LineId(lot, Line.parse(name.line()))).all());
+        }
+        if (!name.reference().isEmpty() && parts.isEmpty()) {
+            parts.add(withReference(lot, name.reference()));
+        }
+        Stream<Word> words = parts.isEmpty() ? on(lot) : parts.getFirst().stream();
+        return words.filter(word -> name.line().isEmpty() || word.id.line().equals(Line.parse(name.line())))
+                .filter(word -> name.reference().isEmpty() || has(word, name.reference()))
+                .toList();
+    }
+
+    private boolean has(Word word, String reference) {
+        return word.reference.equals(reference)
+                || view.marks(word.id.lot(), reference).contains(word.mark);
+    }
+
+    /** A mark differs from lot to lot, so with no lot given it tries each that has a reference of another folder's. */
+    private List<Word> withReference(String lot, String reference) {
+        if (!lot.isEmpty()) {
+            Map<Long, List<Word>> marked =
+                    byMark.computeIfAbsent(lot, _ -> on(lot).collect(Collectors.groupingBy(word -> word.mark)));
+            return view.marks(lot, reference).stream()
+                    .flatMap(mark -> marked.getOrDefault(mark, List.of()).stream())
+                    .toList();
+        }
+        if (lotsWithOthersReferences == null) {
+            byText.putAll(view.lots().flatMap(this::on).collect(Collectors.groupingBy(view::reference)));
+            lotsWithOthersReferences = byText.getOrDefault("", List.of()).stream()
+                    .filter(word -> word.mark != Entries.NO_MARK)
+                    .map(word -> word.id.lot())
+                    .distinct()
+                    .toList();
+        }
+        return Stream.concat(
+                        byText.getOrDefault(reference, List.of()).stream(),
+                        lotsWithOthersReferences.stream().flatMap(other -> withReference(other, reference).stream()))
+                .toList();
+    }
+
+    private Stream<Word> on(String lot) {
+        return view.on(lot).stream().flatMap(line -> line.all().stream());
+    }
+}

@@ -1,0 +1,60 @@
+package gavel.client.trader;
+
+import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
+import gavel.wire.Digest;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * An account's deposits in all unsettled auctions, against what it has. A charge in one auction comes out of the funds of
+ * the others, so the deposits together must fit the least funds that it has in any of them.
+ */
+record Funds(Money funds, BigInteger heldCents) {
+    /**
+     * @param admissions to the unsettled auctions
+     * @param wanted the auction that more may be bid in
+     * @param unseen what validators say is held, if some of the auctions cannot be read
+     */
+    static Funds of(
+            List<AccountInfo.Admission> admissions,
+            Function<Digest, Words> words,
+            Optional<Digest> wanted,
+            Money unseen) {
+        BigInteger held = BigInteger.ZERO;
+        Money least = Money.MAX;
+        for (AccountInfo.Admission admission : admissions) {
+            BigInteger cents = words.apply(admission.auction()).heldCents();
+            held = held.add(cents);
+            if (cents.signum() > 0 || wanted.equals(Optional.of(admission.auction()))) {
+                least = Collections.min(List.of(least, admission.funds()));
+            }
+        }
+        return new Funds(least, held.max(BigInteger.valueOf(unseen.cents())));
+    }
+
+    Optional<Money> excess() {
+        BigInteger over = freeCents().negate();
+        return Optional.of(over)
+                .filter(cents -> cents.signum() > 0)
+                .map(cents ->
+                        new Money(cents.min(BigInteger.valueOf(Money.MAX_CENTS)).longValue()));
+    }
+
+    /** Says why the account cannot put down so much more, if it cannot. */
+    Optional<String> lack(BigInteger moreCents) {
+        BigInteger free = freeCents().max(BigInteger.ZERO);
+        return moreCents.compareTo(free) <= 0
+                ? Optional.empty()
+                : Optional.of("the deposits come to %s, and the account has %s free"
+                        .formatted(new BigDecimal(moreCents, 2), new BigDecimal(free, 2)));
+    }
+
+    private BigInteger freeCents() {
+        return BigInteger.valueOf(funds.cents()).subtract(heldCents);
+    }
+}

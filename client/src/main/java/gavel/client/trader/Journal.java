@@ -1,0 +1,193 @@
+package gavel.client.trader;
+
+import gavel.protocol.file.DurableFiles;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import gavel.wire.MalformedException;
+import gavel.wire.Wire;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/**
+ * A file of facts that only grows, and that several processes may share. Each write is one frame: a marker, the version, a
+ * length, the facts and a checksum. A reader passes over whatever is not a whole frame, so a crash leaves nothing to
+ * repair. Thread-safe.
+ */
+final class Journal {
+    private static final long MARKER = 0x676176656c2d6a21L;
+    private static final int VERSION = 1;
+    private static final int HEAD = Long.BYTES + 2 * Integer.BYTES;
+    private static final Domain CHECKSUM = new Domain("trader-journal");
+
+    private final Path path;
+    private final Queue<Fact> kept = new ConcurrentLinkedQueue<>();
+    private final List<Fact> unwritten = new ArrayList<>();
+
+    /** The end of the last frame that was read, and its checksum, which shows if another file has taken this one's place. */
+    private long end;
+
+    private byte[] checksum = new byte[0];
+    private volatile boolean damaged;
+
+    Journal(Path path) {
+        this.path = path;
+    }
+
+    Path path() {
+        return path;
+    }
+
+    /** Whether a part that was once written whole could not be read. */
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    /** What others have written since the last call. Of a file that has been replaced it gives everything. */
+    synchronized List<Fact> unread() {
+        if (Files.notExists(path)) {
+            return List.of();
+        }
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            long length = file.length();
+            if (length < end || !Arrays.equals(checksum, read(file, end - checksum.length, end))) {
+                end = 0;
+                checksum = new byte[0];
+            }
+            return frames(ByteBuffer.wrap(read(file, end, length)));
+        } catch (IOException _) {
+            damaged = true;
+            return List.of();
+        }
+    }
+
+    /** Returns once they are on disk. If it throws, no later reader finds them. The caller must keep other writers out. */
+    synchronized void store(List<? extends Fact> facts) {
+        append(facts, true);
+    }
+
+    /** For what can be read from the cluster again. The next {@link #flush} writes it. */
+    void keep(Fact fact) {
+        kept.add(fact);
+    }
+
+    /** Writes what every thread has kept, and says why if it could not. It then tries again at the next call. */
+    synchronized Optional<String> flush() {
+        Stream.generate(kept::poll).takeWhile(Objects::nonNull).forEach(unwritten::add);
+        try {
+            if (!unwritten.isEmpty()) {
+                append(unwritten, false);
+                unwritten.clear();
+            }
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of(path + " could not be written (" + e.getMessage() + ")");
+        }
+    }
+
+    private void append(List<? extends Fact> facts, boolean alone) {
+        byte[] frame = frame(facts);
+        create();
+        try (FileOutputStream out = new FileOutputStream(path.toFile(), true)) {
+            long before = Files.size(path);
+            try {
+                out.write(frame);
+                out.getFD().sync();
+            } catch (IOException e) {
+                if (alone) {
+                    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                        file.setLength(before);
+                    }
+                }
+                throw e;
+            }
+            if (before == end && Files.size(path) == before + frame.length) {
+                end += frame.length;
+                checksum = Arrays.copyOfRange(frame, frame.length - Digest.SIZE, frame.length);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void create() {
+        try {
+            if (Files.notExists(path)) {
+                DurableFiles.createSecret(path, new byte[0]);
+            }
+        } catch (UncheckedIOException e) {
+            if (!(e.getCause() instanceof FileAlreadyExistsException)) {
+                throw e;
+            }
+        }
+    }
+
+    private static byte[] frame(List<? extends Fact> facts) {
+        byte[] content = Wire.encode(new Fact.Batch(List.copyOf(facts)));
+        ByteBuffer out = ByteBuffer.allocate(HEAD + content.length + Digest.SIZE);
+        out.putLong(MARKER).putInt(VERSION).putInt(content.length).put(content);
+        return out.put(CHECKSUM.hashRaw(out.array(), 0, out.position()).bytes()).array();
+    }
+
+    private List<Fact> frames(ByteBuffer in) {
+        List<Fact> facts = new ArrayList<>();
+        int read = 0;
+        for (int at = next(in, 0); at < in.limit(); at = next(in, read)) {
+            damaged |= !isCutShort(in, read, at);
+            read = (int) claimedEnd(in, at);
+            int version = in.getInt(at + Long.BYTES);
+            if (version != VERSION) {
+                throw new MalformedException(
+                        "%s has format version %d, and this release reads %d".formatted(path, version, VERSION));
+            }
+            ByteBuffer content = in.slice(at + HEAD, read - Digest.SIZE - at - HEAD);
+            facts.addAll(Wire.decode(Fact.Batch.class, content).facts());
+            checksum = Arrays.copyOfRange(in.array(), read - Digest.SIZE, read);
+        }
+        damaged |= !isCutShort(in, read, in.limit());
+        end += read;
+        return facts;
+    }
+
+    /** Where the next whole frame begins, or else the limit. */
+    private static int next(ByteBuffer in, int from) {
+        for (int at = from; at + HEAD <= in.limit(); at++) {
+            if (in.getLong(at) == MARKER && claimedEnd(in, at) <= in.limit()) {
+                int sum = (int) claimedEnd(in, at) - Digest.SIZE;
+                if (CHECKSUM.hashRaw(in.array(), at, sum - at).equals(Digest.read(in.array(), sum))) {
+                    return at;
+                }
+            }
+        }
+        return in.limit();
+    }
+
+    /** Whether these bytes are none, or the start of a write that never finished and so was never acted on. */
+    private static boolean isCutShort(ByteBuffer in, int from, int to) {
+        return to - from < HEAD || (in.getLong(from) == MARKER && claimedEnd(in, from) > to);
+    }
+
+    private static long claimedEnd(ByteBuffer in, int at) {
+        return Integer.toUnsignedLong(in.getInt(at + HEAD - Integer.BYTES)) + at + HEAD + Digest.SIZE;
+    }
+
+    private static byte[] read(RandomAccessFile file, long from, long to) throws IOException {
+        byte[] bytes = new byte[Math.toIntExact(to - from)];
+        file.seek(from);
+        file.readFully(bytes);
+        return bytes;
+    }
+}

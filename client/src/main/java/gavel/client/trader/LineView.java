@@ -1,0 +1,264 @@
+package gavel.client.trader;
+
+import gavel.client.trader.OwnBid.State;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.LineRules;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.tally.Status;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One line in a {@link View}: what has been said on it, and what of that stands. */
+final class LineView {
+    static final String UNTIMED =
+            "it was given while no quorum answered, so an earlier instruction may yet override it: give it again";
+
+    private final View view;
+    private final LineId id;
+    private final List<Word> all;
+
+    /** Those that are the trader's own for sure, highest first. */
+    private final List<Word> words;
+
+    private final Optional<Word> firm;
+    private final Optional<Word> suspect;
+
+    LineView(View view, LineId id, List<Word> unsorted) {
+        this.view = view;
+        this.id = id;
+        this.all = unsorted.size() < 2
+                ? unsorted
+                : unsorted.stream().sorted(view.order().reversed()).toList();
+        this.words = all.stream()
+                .filter(word -> word.isOwn() || !view.hasOldKey(word))
+                .toList();
+        this.firm = words.stream()
+                .filter(word -> view.counts(word) && word.isProven())
+                .findFirst();
+        // What is said under the present key ends the matter, whatever revision a thief chose.
+        this.suspect = all.stream()
+                .findFirst()
+                .filter(word -> !words.contains(word) && words.stream().allMatch(view::hasOldKey));
+    }
+
+    LineId id() {
+        return id;
+    }
+
+    /** Every word, highest first. */
+    List<Word> all() {
+        return all;
+    }
+
+    /** The last word, whether or not it counts. */
+    Optional<Word> top() {
+        return words.stream().findFirst();
+    }
+
+    /** A word above the {@link #top} that may be a thief's: it has a key that was replaced, and another folder sealed it. */
+    Optional<Word> suspect() {
+        return suspect;
+    }
+
+    /** The highest word that is known to count. */
+    Optional<Word> firm() {
+        return firm;
+    }
+
+    /** The words of the trader's down to this one, highest first. */
+    List<Word> downTo(Word word) {
+        return words.subList(0, words.indexOf(word) + 1);
+    }
+
+    /** Whether the last word is a bid. */
+    boolean isWanted() {
+        return top().filter(word -> !word.isWithdrawal()).isPresent();
+    }
+
+    /** Whether there is a bid to change: one that may stand, or that may be placed again. */
+    boolean isLive() {
+        return isWanted()
+                || possibleBid().isPresent()
+                || suspect.filter(word -> !word.isWithdrawal()).isPresent();
+    }
+
+    /** The highest bid that stands if just the right entries in doubt arrive. */
+    Optional<Word> possibleBid() {
+        return firm.map(this::downTo).orElse(words).stream()
+                .filter(word -> view.counts(word) && !word.hasFailed() && !word.isWithdrawal())
+                .findFirst();
+    }
+
+    /** The words about the line's present bid. A withdrawn line may have been taken by a new one. */
+    List<Word> ofPresentBid() {
+        List<Word> said = words.isEmpty() ? all : words;
+        int end = 1;
+        while (end < said.size() && continues(said.get(end - 1), said.get(end))) {
+            end++;
+        }
+        return said.subList(0, Math.min(end, said.size()));
+    }
+
+    /** The entry that shows the line in a list. It is empty if the line has had only withdrawals. */
+    Optional<Word> shown() {
+        // Before 4.0.0 a change without funds left the bid below it standing, so the result is asked first.
+        return words.stream()
+                .filter(word -> word.status()
+                        .filter(status -> status == Status.WON || status == Status.LOST)
+                        .isPresent())
+                .findFirst()
+                .or(() -> firm.filter(word -> !word.isWithdrawal()))
+                .or(this::possibleBid)
+                .or(() -> Stream.concat(words.stream(), all.stream())
+                        .filter(word -> !word.isWithdrawal())
+                        .findFirst());
+    }
+
+    Optional<OwnBid> bid() {
+        return shown().map(this::bid);
+    }
+
+    /** Its other bids in the present listing, lowest first. */
+    Stream<OwnBid> earlier() {
+        Optional<Word> shown = shown();
+        return all.reversed().stream()
+                .filter(word -> word.listing.equals(view.present()) && !word.isWithdrawal())
+                .filter(word -> !shown.equals(Optional.of(word)))
+                .map(this::bid);
+    }
+
+    /**
+     * Whether it is a last word of this folder's that is to be sent without a new request. A bid that does not count waits
+     * for the trader to place it again, unless it overrides one that may stand.
+     */
+    boolean awaits(Word word) {
+        if (!word.isOwn() || word.isProven() || !top().equals(Optional.of(word)) || suspect.isPresent()) {
+            return false;
+        }
+        return view.counts(word)
+                ? !word.hasFailed() && !word.listing.isOld()
+                : view.isOpen()
+                        && view.present()
+                                .terms()
+                                .filter(it -> it.lot(id.lot()).isEmpty())
+                                .isEmpty()
+                        && (word.isWithdrawal() || possibleBid().isPresent());
+    }
+
+    /** Any bid on this line, as the trader is shown it. */
+    OwnBid bid(Word word) {
+        State state = state(word);
+        boolean stands = state == State.ACKNOWLEDGED || state == State.UNCONFIRMED || state == State.REVEALED;
+        boolean inDoubt = !word.isProven() && (state == State.UNCONFIRMED || state == State.REFUSED);
+        return new OwnBid(
+                word.slot,
+                id.lot(),
+                id.line().toString(),
+                word.amount,
+                word.deposit,
+                view.reference(word),
+                state,
+                stands && firm.equals(Optional.of(word))
+                        ? tieRank(word)
+                        : word.rank().filter(_ -> view.counts(word)),
+                word.status().filter(_ -> state == State.REVEALED),
+                word.against.filter(_ -> inDoubt),
+                top().filter(top -> stands && view.counts(word) && !top.equals(word) && !firm.equals(top()))
+                        .map(top -> new OwnBid.Change(top.isWithdrawal(), top.amount, !isPending(top), top.against)),
+                remark(word, state));
+    }
+
+    private State state(Word word) {
+        boolean putOut = word.status().filter(LineView::meansPutOut).isPresent();
+        if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
+            return State.REVEALED;
+        }
+        int position = Collections.binarySearch(words, word, view.order().reversed());
+        if (position < 0) {
+            return isSuspect(word) && view.isOpen() && !word.isVoided() ? State.WAITING : State.EXCLUDED;
+        }
+        // Nearest first. Any later word ends one that does not count, but only a proven word ends one that does.
+        List<Word> above = words.subList(0, position).reversed();
+        Optional<Word> ending = above.stream()
+                .filter(later -> !view.counts(word) || (view.counts(later) && later.isProven()))
+                .findFirst();
+        if (view.counts(word) && word.hasFailed()) {
+            return word.excluded ? State.EXCLUDED : State.REFUSED;
+        } else if (ending.isPresent() || putOut) {
+            return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
+        } else if (!view.counts(word)) {
+            return view.isOpen() ? State.WAITING : State.EXCLUDED;
+        }
+        boolean sure = word.isProven() && !(word.isUntimed() && view.isOpen());
+        return sure && above.stream().noneMatch(this::isPending) ? State.ACKNOWLEDGED : State.UNCONFIRMED;
+    }
+
+    private static boolean meansPutOut(Status status) {
+        return status == Status.WITHDRAWN || status == Status.VOID || status == Status.APPLIED;
+    }
+
+    private boolean isSuspect(Word word) {
+        return suspect.filter(word::equals).isPresent();
+    }
+
+    private boolean isPending(Word word) {
+        return view.counts(word) ? !word.isProven() && !word.hasFailed() : view.isOpen();
+    }
+
+    private Optional<String> remark(Word word, State state) {
+        if (state == State.UNCONFIRMED && word.isProven() && word.isUntimed()) {
+            return Optional.of(UNTIMED);
+        } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
+            return Optional.empty();
+        } else if (word.isVoided()) {
+            return Optional.of("its key was revoked, or the account was suspended");
+        } else if (suspect.isPresent()) {
+            return Optional.of("its last word has a key that has been replaced, and is not from this folder");
+        }
+        return Optional.of(
+                word.listing.equals(view.present())
+                        ? "the listing was cancelled"
+                        : "it has not been placed again since the postponement");
+    }
+
+    private boolean continues(Word later, Word earlier) {
+        boolean sameReference = later.mark == earlier.mark
+                || (!later.reference.isEmpty() && later.reference.equals(view.reference(earlier)));
+        return later.isWithdrawal() ? sameReference : sameReference && !earlier.isWithdrawal();
+    }
+
+    private Optional<Rank> tieRank(Word standing) {
+        List<Word> proven = words.stream()
+                .filter(word -> view.counts(word) && word.isProven())
+                .toList();
+        int earliest = LineRules.tieEntry(
+                new Downwards(proven),
+                proven.indexOf(standing),
+                entry -> proven.get(entry).amount.map(Money::cents).orElse(Amounts.UNOPENABLE));
+        return proven.get(earliest).rank();
+    }
+
+    private record Downwards(List<Word> proven) implements LineRules.Table {
+        @Override
+        public int below(int entry) {
+            return entry + 1 < proven.size() ? entry + 1 : LineRules.NONE;
+        }
+
+        @Override
+        public long depositCents(int entry) {
+            return proven.get(entry).deposit.cents();
+        }
+
+        @Override
+        public boolean ranksBefore(int entry, int other) {
+            return proven.get(entry)
+                            .rank()
+                            .orElseThrow()
+                            .compareTo(proven.get(other).rank().orElseThrow())
+                    < 0;
+        }
+    }
+}

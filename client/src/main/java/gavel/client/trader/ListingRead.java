@@ -1,0 +1,91 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.FoundEntries;
+import gavel.client.Futures;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One read of the account's entries in one listing, into its store. */
+record ListingRead(Trader trader, AuctionInfo auction) {
+    /** A read that has stalled gives up far sooner by itself. */
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** Returns why a quorum has not shown everything, if it has not. */
+    Optional<ClusterException> read() {
+        if (trader.stores.look(
+                () -> store().words().isComplete() && store().words().terms().isPresent())) {
+            return Optional.empty();
+        }
+        try {
+            CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
+            var _ = trader.keys.withAny(key -> take(entries(key), terms).complete());
+            if (!auction.hasEnded()) {
+                trader.sender(auction.id()).lookUp();
+            }
+            return Optional.empty();
+        } catch (ClusterException e) {
+            return Optional.of(e);
+        }
+    }
+
+    /** From the folder if it has them. They never change, since the listing's id is their hash. */
+    Terms terms() {
+        return trader.stores.look(() -> store().words().terms()).orElseGet(() -> {
+            Listing listing = Futures.await(trader.client.reader().listing(auction.id()));
+            return trader.stores.look(() -> {
+                store().learn(new Fact.Listed(listing));
+                return store().words().terms().orElseThrow();
+            });
+        });
+    }
+
+    /** Whether one validator shows an entry that the folder lacks. */
+    boolean hasNewsAt(int validator) {
+        return Futures.join(trader.client
+                .reader()
+                .hasOtherEntries(validator, auction, trader.name(), trader.keys.likeliest(), knownSlots()));
+    }
+
+    private FoundEntries entries(SigningKey key) {
+        return Futures.join(trader.client.reader().entries(auction, trader.name(), key, knownSlots(), PATIENCE));
+    }
+
+    /** Entries are worth keeping even without a quorum, since each bears the account's signature. */
+    private FoundEntries take(FoundEntries found, CompletableFuture<Terms> terms) {
+        List<Fact> facts = new ArrayList<>();
+        if (found.entries().count() > 0 || found.shortfall().isEmpty()) {
+            Listing listing = Futures.join(terms).listing();
+            if (found.hasLines()) {
+                facts.addAll(trader.sealing(auction.id()).readBack(found.entries(), trader.keys.all(), listing));
+            }
+        }
+        int unshown = found.hasLines() ? 0 : found.entries().count();
+        found.timeNs()
+                .ifPresent(timeNs ->
+                        facts.add(new Fact.Read(timeNs, List.copyOf(found.voided()), found.hasLines(), unshown)));
+        return trader.stores.look(() -> {
+            facts.forEach(store()::learn);
+            if (auction.hasEnded() && found.shortfall().isEmpty()) {
+                store().learn(new Fact.Complete(store().words().all().size()));
+            }
+            return found;
+        });
+    }
+
+    private List<Digest> knownSlots() {
+        return trader.stores.look(
+                () -> store().words().all().stream().map(word -> word.slot).toList());
+    }
+
+    private Stores.Store store() {
+        return trader.stores.of(auction.id());
+    }
+}

@@ -1,0 +1,157 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterClock;
+import gavel.client.ClusterException;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
+final class OwnAuction {
+    final Trader trader;
+    final Digest id;
+    final Stores.Store store;
+    final Sender sender;
+    final Survey survey;
+
+    OwnAuction(Trader trader, Digest id) {
+        this.trader = trader;
+        this.id = id;
+        this.store = trader.stores.of(id);
+        this.sender = new Sender(trader.stores, store, () -> trader.client.bidding(id, info().closeNs(), trader.shard));
+        this.survey = new Survey(trader, id);
+    }
+
+    AuctionInfo info() {
+        return trader.catalogue.auction(id);
+    }
+
+    /** The listing that has taken this one's place, or else this one. */
+    OwnAuction present() {
+        return trader.auction(trader.catalogue.present(id).id());
+    }
+
+    <T> T look(Function<View, T> work) {
+        sender.collect();
+        return trader.stores.look(() -> work.apply(view()));
+    }
+
+    View view() {
+        List<Words> listings = trader.catalogue.lineage(id).stream()
+                .map(listing -> trader.stores.of(listing.id()).words())
+                .filter(words -> words.auction().equals(id) || !words.isOld())
+                .toList();
+        return new View(info(), listings, admission().map(AccountInfo.Admission::key), trader.keys.all());
+    }
+
+    /** Whether the folder knows enough to plan without a read. */
+    boolean canPlan() {
+        return trader.stores.look(() -> store.words().terms().isPresent())
+                && (admission().isPresent() || info().stage() == Stage.CANCELLED);
+    }
+
+    /** The key to seal with. Any will do for a cancelled listing, where the entry is only kept as the last word. */
+    SigningKey key() {
+        if (info().stage() == Stage.CANCELLED) {
+            return trader.keys.likeliest();
+        }
+        VerifyingKey taken = admission()
+                .orElseThrow(() -> new ClusterException(true, trader.name() + " is not admitted to " + info().name()))
+                .key();
+        return trader.keys
+                .find(taken)
+                .orElseThrow(() -> new IllegalArgumentException(
+                        info().name() + " takes the key " + taken + ", which is not in the account's folder"));
+    }
+
+    /** @param renewedAfter if the request is being renewed, how long ago it was given */
+    Setting setting(Survey.Reading reading, long givenNs, Optional<Duration> renewedAfter) {
+        View view = view();
+        ClusterClock clock = trader.client.clock();
+        long readNs = view.listings().stream().mapToLong(Words::readNs).max().orElse(0);
+        long timeNs = Math.max(readNs, clock.passedNs().orElse(0));
+        return new Setting(
+                view,
+                view.present().terms().orElseThrow(),
+                new KeySecrets(key(), id),
+                trader.catalogue.admitted().deposit(),
+                funds(reading, Optional.of(id)),
+                timeNs - renewedAfter.map(Duration::toNanos).orElse(0L),
+                clock.runningNs().isPresent(),
+                renewedAfter.isPresent(),
+                givenNs,
+                trader.nowNs(),
+                reading.doubt()
+                        .filter(_ -> !survey.wasEverWhole())
+                        .map(why ->
+                                "the account's bids could not be read, so a new one may double one of them: " + why),
+                unreadEarlier(view),
+                trader.writeOnly);
+    }
+
+    /** Call {@link Stores#flush} first, outside the look, for the notes. */
+    Caveats caveats(View view, Survey.Reading reading, List<String> moreAlerts, List<String> unwritten) {
+        Optional<Money> excess = funds(reading, Optional.empty()).excess().filter(_ -> !info().hasEnded());
+        List<String> alerts = new ArrayList<>(moreAlerts);
+        excess.ifPresent(money -> alerts.add(("the account's deposits exceed its funds by %s, so some bids may be"
+                        + " unfunded: withdraw some, or lower their deposits")
+                .formatted(money)));
+        reading.shortfall()
+                .filter(ClusterException::isRefusal)
+                .ifPresent(refusal ->
+                        alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));
+        List<String> notes = new ArrayList<>(unwritten);
+        if (view.present().unshown() > 0) {
+            (info().hasEnded() ? notes : alerts)
+                    .add("the account has %d more entries in this auction, which another folder sealed before 4.0.0"
+                            .formatted(view.present().unshown()));
+        }
+        damage(view).forEach(notes::add);
+        if (view.isOpen() && reading.shortfall().isEmpty()) {
+            unreadListing(view).ifPresent(notes::add);
+        }
+        Optional<String> doubt =
+                reading.shortfall().filter(it -> !it.isRefusal()).map(ClusterException::getMessage);
+        return new Caveats(doubt, excess, alerts, notes);
+    }
+
+    private Funds funds(Survey.Reading reading, Optional<Digest> wanted) {
+        return Funds.of(
+                trader.catalogue.admitted().admissions(),
+                auction -> trader.stores.of(auction).words(),
+                wanted,
+                reading.unseen());
+    }
+
+    private Optional<String> unreadEarlier(View view) {
+        return unreadListing(view).or(() -> damage(view).findFirst());
+    }
+
+    private static Optional<String> unreadListing(View view) {
+        return view.listings().stream()
+                .filter(words -> !words.equals(view.present()) && !words.isComplete())
+                .findFirst()
+                .map(words ->
+                        "the cancelled listing %s could not be read, so the folder may lack the last word on a bid"
+                                .formatted(words.auction()));
+    }
+
+    private Stream<String> damage(View view) {
+        return view.listings().stream().flatMap(words -> trader.stores.of(words.auction()).damage().stream());
+    }
+
+    private Optional<AccountInfo.Admission> admission() {
+        return trader.catalogue.admitted().to(id);
+    }
+}

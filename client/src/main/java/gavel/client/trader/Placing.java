@@ -1,0 +1,294 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Plan.Action;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Line;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Plans new bids: which of them are repeats, and which lines the others take. */
+final class Placing {
+    private static final int SHOWN_BESIDE = 10;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private record Said(Money amount, long mark) {}
+
+    private record Twins(Money amount, String reference) {}
+
+    private final Planner planner;
+    private final View view;
+    private final Carrying carrying;
+    private final Map<Integer, Step> steps = new TreeMap<>();
+    private List<Wish> wishes = List.of();
+
+    Placing(Planner planner) {
+        this.planner = planner;
+        this.view = planner.view;
+        this.carrying = new Carrying(planner);
+    }
+
+    void place(List<Wish> all) {
+        wishes = all;
+        Map<String, List<Integer>> byLot = new LinkedHashMap<>();
+        for (int row = 0; row < all.size(); row++) {
+            Wish wish = all.get(row);
+            planner.noteDeposit(wish.amount(), wish.deposit());
+            Optional<String> unlisted = planner.unlisted(wish.lot());
+            if (unlisted.isPresent()) {
+                planner.mistake(wish.mistake("lot", unlisted.get()));
+            } else {
+                byLot.computeIfAbsent(wish.lot(), _ -> new ArrayList<>()).add(row);
+            }
+        }
+        byLot.forEach((lot, rows) -> new OnLot(lot).place(rows));
+        steps.values().forEach(planner::add);
+    }
+
+    /** The rows for one lot. */
+    private final class OnLot {
+        private final String lot;
+
+        /** The lines that rows of this request have. */
+        private final Set<Line> taken = new HashSet<>();
+
+        private final Map<Said, Set<LineView>> everSaid = new HashMap<>();
+        private final Map<Twins, Iterator<LineView>> unmatched = new HashMap<>();
+        private final Map<Twins, Integer> nextTwin = new HashMap<>();
+        private final Map<String, Money> amountByReference = new HashMap<>();
+        private final Map<Long, Word> wantedByMark = new HashMap<>();
+
+        OnLot(String lot) {
+            this.lot = lot;
+            for (LineView line : view.on(lot)) {
+                line.top().filter(_ -> line.isWanted()).ifPresent(top -> wantedByMark.put(top.mark, top));
+                for (Word word : line.all()) {
+                    if (word.amount.isPresent() && (word.isOwn() || !word.isVoided())) {
+                        everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark), _ -> new LinkedHashSet<>())
+                                .add(line);
+                    }
+                }
+            }
+        }
+
+        void place(List<Integer> rows) {
+            List<Integer> fresh = new ArrayList<>();
+            for (int row : rows) {
+                Wish wish = wishes.get(row);
+                if (!wish.line().isEmpty()) {
+                    onItsLine(row, line(Line.parse(wish.line())));
+                }
+            }
+            Set<Line> numbered = Set.copyOf(taken);
+            for (int row : rows) {
+                Wish wish = wishes.get(row);
+                if (wish.line().isEmpty()) {
+                    Iterator<LineView> earlier = unmatched.computeIfAbsent(
+                            twins(wish),
+                            _ -> thatHaveHad(wish)
+                                    .filter(line -> !numbered.contains(line.id().line()))
+                                    .iterator());
+                    if (earlier.hasNext()) {
+                        repeat(row, earlier.next());
+                    } else {
+                        fresh.add(row);
+                    }
+                }
+            }
+            if (!fresh.isEmpty()) {
+                placeFresh(fresh);
+            }
+        }
+
+        private void onItsLine(int row, LineView line) {
+            Wish wish = wishes.get(row);
+            if (!taken.add(line.id().line())) {
+                planner.mistake(wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
+            } else if (marks(wish).stream()
+                    .anyMatch(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark), Set.of())
+                            .contains(line))) {
+                repeat(row, line);
+            } else {
+                seal(row, line, List.of(), List.of());
+            }
+        }
+
+        /** Those that still want the bid come first, so that a twin that was withdrawn does not hide one that stands. */
+        private Stream<LineView> thatHaveHad(Wish wish) {
+            return marks(wish).stream()
+                    .flatMap(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark), Set.of()).stream())
+                    .distinct()
+                    .sorted(Comparator.comparing(line -> !line.isWanted()));
+        }
+
+        private void repeat(int row, LineView line) {
+            Wish wish = wishes.get(row);
+            taken.add(line.id().line());
+            Optional<Word> suspect = line.suspect().filter(word -> !word.isVoided());
+            if (suspect.isPresent()) {
+                // The row is the trader's own word. Only one that differs may undo what the trader meant.
+                boolean same = says(suspect.get(), wish);
+                seal(row, line, List.of(), same ? List.of() : List.of(Carrying.oldKey(suspect.get())));
+                return;
+            }
+            Word top = line.top().orElseThrow();
+            boolean stands = says(top, wish);
+            Carrying.Check check = carrying.check(line, top);
+            boolean newDeposit = wish.deposit().isPresent()
+                    && line.all().stream().noneMatch(word -> wish.deposit().equals(Optional.of(word.deposit)));
+            if (stands && !view.counts(top) && (newDeposit || check.obstacle().isPresent())) {
+                seal(row, line, List.of(), List.of());
+                return;
+            } else if (stands && newDeposit) {
+                planner.mistake(wish.mistake(
+                        "deposit", "this bid has the deposit " + top.deposit + ": replace it to change that"));
+            } else if (check.obstacle().isPresent()) {
+                planner.mistake(wish.mistake(
+                        "amount",
+                        "this bid has been replaced, and " + check.obstacle().get()));
+            } else if (top.isUntimed() && stands) {
+                planner.say(line, top.amount, carrying.deposit(top), planner.markAfter(top), wish.reference());
+            } else {
+                carrying.finish(line, top);
+            }
+            Action action = stands ? Action.REPEAT : Action.PASS_OVER;
+            Money deposit = top.isWithdrawal() ? line.shown().orElseThrow().deposit : carrying.deposit(top);
+            steps.put(
+                    row,
+                    Planner.step(action, line, wish.reference(), Optional.of(wish.amount()), deposit, check.slips()));
+        }
+
+        private void placeFresh(List<Integer> rows) {
+            boolean further = planner.consent.kinds().contains(Slip.Kind.FURTHER);
+            // A bid on line 1 that only waits gives way to a new one.
+            LineView first = line(Line.FIRST);
+            boolean firstIsFree = !taken.contains(Line.FIRST)
+                    && (!first.isWanted() || (!further && first.possibleBid().isEmpty()));
+            List<LineView> others = view.on(lot).stream()
+                    .filter(line -> !taken.contains(line.id().line()) && !(firstIsFree && line.equals(first)))
+                    .toList();
+            List<LineView> beside = others.stream().filter(LineView::isWanted).toList();
+            others.stream()
+                    .filter(line -> !line.isWanted() && line.possibleBid().isPresent())
+                    .forEach(line -> carrying.finish(line, line.top().orElseThrow()));
+            if (!further) {
+                planner.watch(lot);
+            }
+            int lowest = Collections.min(
+                    rows,
+                    Comparator.comparing((Integer row) -> wishes.get(row).amount())
+                            .thenComparing(row -> wishes.get(row).reference()));
+            List<OwnBid> shown = beside.stream()
+                    .limit(SHOWN_BESIDE)
+                    .flatMap(line -> line.bid().stream())
+                    .toList();
+            String subject = lot + " "
+                    + beside.stream()
+                            .mapToInt(line -> line.id().line().hashCode())
+                            .sum();
+            for (int row : rows) {
+                Wish wish = wishes.get(row);
+                boolean sole = row == lowest && firstIsFree && !further && beside.isEmpty();
+                List<Slip> slips = beside.isEmpty()
+                        ? List.of()
+                        : List.of(Planner.slip(Slip.Kind.FURTHER, subject, wish.mistake("amount", besideText(shown))));
+                if (!sharesReference(wish, firstIsFree)) {
+                    seal(row, line(sole ? Line.FIRST : furtherLine(wish)), shown, slips);
+                }
+            }
+        }
+
+        private static String besideText(List<OwnBid> beside) {
+            return "you already have a bid%s on this lot, and the higher of the two would win. To correct it, replace it"
+                    .formatted(beside.getFirst()
+                            .amount()
+                            .map(amount -> " of " + amount)
+                            .orElse(""));
+        }
+
+        private boolean sharesReference(Wish wish, boolean firstIsFree) {
+            Optional<Money> other = marks(wish).stream()
+                    .map(wantedByMark::get)
+                    .filter(top -> top != null && !(firstIsFree && top.id.line().equals(Line.FIRST)))
+                    .flatMap(top -> top.amount.stream())
+                    .findFirst()
+                    .or(() -> Optional.ofNullable(amountByReference.putIfAbsent(wish.reference(), wish.amount())))
+                    .filter(amount -> !wish.reference().isEmpty() && !amount.equals(wish.amount()));
+            other.ifPresent(amount -> planner.mistake(wish.mistake(
+                    "reference",
+                    "the bid of %s on this lot has the same reference: replace that bid, or give a new reference"
+                            .formatted(amount))));
+            return other.isPresent();
+        }
+
+        /** Machines that are given the same words agree on it, so each row of a file stands once whoever sends it. */
+        private Line furtherLine(Wish wish) {
+            if (planner.setting.writeOnly()) {
+                return new Line(RANDOM.nextLong(), RANDOM.nextLong());
+            }
+            int position = planner.setting.terms().position(lot);
+            while (true) {
+                int twin = nextTwin.merge(twins(wish), 1, Integer::sum) - 1;
+                Line line = planner.setting.secrets().furtherLine(position, wish.amount(), wish.reference(), twin);
+                if (line(line).top().isEmpty() && taken.add(line)) {
+                    return line;
+                }
+            }
+        }
+
+        private void seal(int row, LineView line, List<OwnBid> beside, List<Slip> known) {
+            Wish wish = wishes.get(row);
+            Money amount = wish.amount();
+            Optional<Money> deposit = wish.deposit().or(() -> planner.standardDeposit(planner.setting.terms(), lot));
+            Optional<String> uncovered = Planner.uncovered(amount, deposit);
+            if (uncovered.isPresent()) {
+                planner.mistake(wish.mistake(deposit.isEmpty() ? "deposit" : "amount", uncovered.get()));
+                return;
+            }
+            List<Slip> slips = new ArrayList<>(known);
+            planner.outOfRange(lot, amount, problem -> wish.mistake("amount", problem))
+                    .ifPresent(slips::add);
+            planner.telling(lot, amount, deposit.orElseThrow(), problem -> wish.mistake("deposit", problem))
+                    .ifPresent(slips::add);
+            planner.setting.unread().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "present", why)));
+            planner.say(
+                    line,
+                    Optional.of(amount),
+                    deposit.orElseThrow(),
+                    planner.mark(lot, wish.reference()),
+                    wish.reference());
+            Step step = Planner.step(
+                    Action.PLACE, line, wish.reference(), Optional.of(amount), deposit.orElseThrow(), slips);
+            steps.put(row, step.placedBeside(beside, line.isLive()));
+        }
+
+        private boolean says(Word word, Wish wish) {
+            return word.amount.equals(Optional.of(wish.amount())) && marks(wish).contains(word.mark);
+        }
+
+        private Set<Long> marks(Wish wish) {
+            return view.on(lot).isEmpty() ? Set.of() : view.marks(lot, wish.reference());
+        }
+
+        private LineView line(Line line) {
+            return view.line(new LineId(lot, line));
+        }
+
+        private static Twins twins(Wish wish) {
+            return new Twins(wish.amount(), wish.reference());
+        }
+    }
+}

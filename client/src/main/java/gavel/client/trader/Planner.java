@@ -1,0 +1,262 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Plan.Action;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Works out what a request does, from what is known. It reads no disk, clock or network. {@link Placing}, {@link Changing}
+ * and {@link Carrying} make the steps, and this has what they share.
+ */
+final class Planner {
+    /**
+     * A plan, and how to carry it out.
+     *
+     * @param unallowed the slips that stop it
+     * @param drafts what to seal, in the order of sending
+     * @param resends entries that exist already, and that steps wait for
+     * @param expected for some lots, the only lines that the trader expects to have a bid
+     */
+    record Planned(
+            List<Step> steps,
+            List<String> mistakes,
+            List<Slip> unallowed,
+            List<Draft> drafts,
+            List<Word> resends,
+            Map<String, Set<Line>> expected) {
+        boolean isClean() {
+            return mistakes.isEmpty() && unallowed.isEmpty();
+        }
+    }
+
+    /** A deposit no more than this fraction above its amount gives the amount away. */
+    private static final int TELLING_MARGIN = 10;
+
+    final Setting setting;
+    final View view;
+    final Consent consent;
+
+    private final List<Step> steps = new ArrayList<>();
+    private final List<String> mistakes = new ArrayList<>();
+    private final Map<LineId, Draft> drafts = new LinkedHashMap<>();
+    private final Map<LineId, Word> resends = new LinkedHashMap<>();
+    private final Map<String, Set<Line>> expected = new HashMap<>();
+
+    /** Deposits that the request also puts on a far lower amount. They are the trader's own flat ones, and tell nothing. */
+    private final Set<Money> flatDeposits = new HashSet<>();
+
+    private Planner(Setting setting, Consent consent) {
+        this.setting = setting;
+        this.view = setting.view();
+        this.consent = consent;
+    }
+
+    static Planned plan(Setting setting, Request request, Consent consent) {
+        Planner planner = new Planner(setting, consent);
+        switch (request) {
+            case Request.Place(List<Wish> wishes) -> new Placing(planner).place(wishes);
+            case Request.Replace(List<Repricing> repricings) -> new Changing(planner).replace(repricings);
+            case Request.Withdraw(List<BidName> names) -> new Changing(planner).withdraw(names);
+            case Request.Again(List<BidName> without) -> new Carrying(planner).again(without);
+        }
+        return planner.planned();
+    }
+
+    /** What finishes the folder's own last words. It has no steps, and makes no new revision. */
+    static Planned finishing(Setting setting) {
+        Planner planner = new Planner(setting, Consent.NONE);
+        new Carrying(planner).unfinished();
+        return planner.planned();
+    }
+
+    void add(Step step) {
+        steps.add(step);
+    }
+
+    void mistake(String mistake) {
+        mistakes.add(mistake);
+    }
+
+    void send(Draft draft) {
+        drafts.put(draft.id(), draft);
+    }
+
+    void send(Word word) {
+        resends.put(word.id, word);
+    }
+
+    /** Has the trader told if a bid other than those that it has now, and those of this plan, turns up on the lot. */
+    void watch(String lot) {
+        expected.computeIfAbsent(
+                lot,
+                _ -> view.on(lot).stream()
+                        .filter(LineView::isWanted)
+                        .map(line -> line.id().line())
+                        .collect(Collectors.toCollection(HashSet::new)));
+    }
+
+    /** Gives the line a new last word, unless it has had a later one while this request waited. */
+    void say(LineView line, Optional<Money> amount, Money deposit, long mark, String reference) {
+        Revision now = Revision.at(setting.timeNs());
+        if (line.top().filter(top -> isLater(top, now)).isEmpty()) {
+            send(new Draft(line.id(), above(line, now), mark, amount, deposit, reference, setting.timed()));
+        }
+    }
+
+    /** Revisions cannot show this of a new request, since a word that was given just before it may have a higher one. */
+    private boolean isLater(Word word, Revision now) {
+        return word.sealed
+                .map(own -> own.givenNs() > setting.givenNs() && own.givenNs() <= setting.nowNs())
+                .orElse(setting.renewal() && word.precedence.revision() > now.value());
+    }
+
+    /** Only a thief would use the highest revision. A withdrawal still overrides it. */
+    static Revision above(LineView line, Revision revision) {
+        return revision.above(Math.min(
+                Revision.MOST - 1,
+                line.top().map(top -> top.precedence.revision()).orElse(0L)));
+    }
+
+    long mark(String lot, String reference) {
+        return setting.secrets().mark(setting.terms().position(lot), reference);
+    }
+
+    /** The mark for a word that follows this one. A machine that has only the present key must find the reference too. */
+    long markAfter(Word word) {
+        String reference = view.reference(word);
+        return view.hasOldKey(word) && !reference.isEmpty() ? mark(word.id.lot(), reference) : word.mark;
+    }
+
+    Optional<String> unlisted(String lot) {
+        return setting.terms().lot(lot).isPresent()
+                ? Optional.empty()
+                : Optional.of(view.auction().name() + " has no lot " + lot);
+    }
+
+    /** Validators see a deposit, so it never follows from the amount. */
+    Optional<Money> standardDeposit(Terms terms, String lot) {
+        return terms.lot(lot).flatMap(Listing.Lot::deposit).or(setting::deposit);
+    }
+
+    /** The deposit that a bid goes on with. One that had its cancelled listing's standard deposit takes this listing's. */
+    Money depositAfter(Word bid) {
+        String lot = bid.id.lot();
+        boolean wasStandard = bid.listing
+                .terms()
+                .flatMap(terms -> standardDeposit(terms, lot))
+                .equals(Optional.of(bid.deposit));
+        return standardDeposit(setting.terms(), lot).filter(_ -> wasStandard).orElse(bid.deposit);
+    }
+
+    static Optional<String> uncovered(Money amount, Optional<Money> deposit) {
+        if (deposit.isEmpty()) {
+            return Optional.of("give a deposit, since neither the lot nor the account has a standard one");
+        }
+        return deposit.filter(it -> amount.compareTo(it) > 0)
+                .map(it -> "%s is above the deposit of %s, so it could not win".formatted(amount, it));
+    }
+
+    /** @param where puts the row in front of a problem */
+    Optional<Slip> outOfRange(String name, Money amount, UnaryOperator<String> where) {
+        return setting.terms()
+                .lot(name)
+                .filter(lot -> amount.compareTo(lot.lowest()) < 0 || amount.compareTo(lot.highest()) > 0)
+                .map(lot -> lot.lowest() + (lot.highest().equals(Money.MAX) ? " or more" : " to " + lot.highest()))
+                .map(range -> slip(
+                        Slip.Kind.RANGE,
+                        name + " " + amount,
+                        where.apply(amount + " is outside the lot's range of " + range)));
+    }
+
+    /** Call it for every row before {@link #telling} for any. */
+    void noteDeposit(Money amount, Optional<Money> deposit) {
+        deposit.filter(it -> !isNear(amount, it)).ifPresent(flatDeposits::add);
+    }
+
+    /** For a deposit that the trader chose together with the amount. */
+    Optional<Slip> telling(String lot, Money amount, Money deposit, UnaryOperator<String> where) {
+        boolean standard = standardDeposit(setting.terms(), lot).equals(Optional.of(deposit))
+                || setting.deposit().equals(Optional.of(deposit))
+                || flatDeposits.contains(deposit);
+        if (standard || !isNear(amount, deposit)) {
+            return Optional.empty();
+        }
+        String problem = ("validators and the exchange see deposits, and %s is so near the amount that it gives the"
+                        + " amount away. Choose a deposit that does not depend on the amount")
+                .formatted(deposit);
+        return Optional.of(slip(Slip.Kind.DEPOSIT, lot + " " + amount + " " + deposit, where.apply(problem)));
+    }
+
+    static Slip slip(Slip.Kind kind, String subject, String message) {
+        return new Slip(kind, kind + " " + subject, message);
+    }
+
+    static Step step(
+            Action action, LineView line, String reference, Optional<Money> amount, Money deposit, List<Slip> slips) {
+        LineId id = line.id();
+        return new Step(
+                action,
+                id.lot(),
+                id.line().toString(),
+                reference,
+                line.bid(),
+                line.top().map(top -> top.slot),
+                amount,
+                deposit,
+                List.of(),
+                slips,
+                Optional.empty());
+    }
+
+    private static boolean isNear(Money amount, Money deposit) {
+        return deposit.cents() - amount.cents() <= amount.cents() / TELLING_MARGIN;
+    }
+
+    private Planned planned() {
+        if (view.isOpen()) {
+            // A deposit that goes down frees nothing yet, since the close may fall between two changes.
+            BigInteger rises = drafts.values().stream()
+                    .mapToLong(draft -> draft.deposit().cents() - view.present().heldCents(draft.id()))
+                    .mapToObj(cents -> BigInteger.valueOf(Math.max(0, cents)))
+                    .reduce(BigInteger.ZERO, BigInteger::add);
+            setting.funds().lack(rises).ifPresent(mistakes::add);
+        }
+        drafts.values().stream()
+                .filter(draft -> draft.amount().isPresent()
+                        && expected.containsKey(draft.id().lot()))
+                .forEach(draft -> expected.getOrDefault(draft.id().lot(), Set.of())
+                        .add(draft.id().line()));
+        List<Slip> unallowed = steps.stream()
+                .filter(step -> step.action() != Action.LEAVE_OUT)
+                .flatMap(step -> step.slips().stream())
+                .filter(slip -> !consent.covers(slip))
+                .distinct()
+                .toList();
+        // The close or a full lane should cut off what changes nothing.
+        Map<Boolean, List<Draft>> byRestating = drafts.values().stream()
+                .collect(Collectors.partitioningBy(draft -> view.line(draft.id())
+                        .firm()
+                        .filter(firm -> firm.amount.equals(draft.amount()) && firm.deposit.equals(draft.deposit()))
+                        .isPresent()));
+        List<Draft> inOrder = Stream.of(false, true)
+                .flatMap(restates -> byRestating.getOrDefault(restates, List.of()).stream())
+                .toList();
+        resends.keySet().removeAll(drafts.keySet());
+        return new Planned(steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), expected);
+    }
+}

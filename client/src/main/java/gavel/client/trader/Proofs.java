@@ -1,0 +1,45 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.protocol.file.Evidence;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds what proves a bid's latest change in a listing, and never passes off an earlier one's receipt for it. */
+record Proofs(View view) {
+    Optional<Word> bySlot(String which) {
+        Collection<Word> fitting = new Finder(view).withSlot("", which);
+        return fitting.stream().filter(_ -> fitting.size() == 1).findFirst();
+    }
+
+    Bids.Proof of(String which, Survey.Reading reading) {
+        Word word = bySlot(which).orElseGet(() -> latest(BidName.of(which), reading));
+        Evidence evidence = word.evidence().orElseThrow(() -> {
+            String problem = "there is no receipt for slot " + word.slot;
+            return word.hasFailed() || view.auction().hasEnded()
+                    ? new IllegalArgumentException(problem + ", which does not count")
+                    : new ClusterException(false, problem + " yet. Name an earlier slot for its receipt");
+        });
+        return new Bids.Proof(evidence, reading.doubt());
+    }
+
+    private Word latest(BidName name, Survey.Reading reading) {
+        List<LineView> lines = new Finder(view).find(name, Set.of()).lines();
+        if (lines.size() > 1) {
+            throw new IllegalArgumentException(name.ambiguity(lines.size()));
+        }
+        List<Word> here = lines.stream()
+                .flatMap(line -> line.all().stream())
+                .filter(word -> word.listing.equals(view.present()))
+                .toList();
+        return here.stream()
+                .min(Comparator.comparing(Word::hasFailed).thenComparing(Word::isVoided))
+                .orElseThrow(() -> reading.shortfall()
+                        .<RuntimeException>map(shortfall -> shortfall)
+                        .orElseGet(
+                                () -> new IllegalArgumentException("no bid in this listing has " + name.describe())));
+    }
+}

@@ -1,0 +1,94 @@
+package gavel.client.trader;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
+import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The one place where a trader's entries are sealed, and where those of its other machines are read back. */
+record Sealing(Cluster cluster, Digest auction, int shard) {
+    private static final int TOGETHER = 64;
+    private static final int PRACTICE_RUNS = 16;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Seals bids that nobody sees, under a key that nobody has. A new JVM seals its first ones many times more slowly. */
+    static void practise(Cluster cluster) {
+        Sealer.Bidder nobody = new Sealer.Bidder(SigningKey.generate(RANDOM), 0);
+        List<Sealer.Value> values = Collections.nCopies(
+                TOGETHER,
+                Sealer.Value.bid(nobody, 0, Line.FIRST, Revision.at(0), Entries.NO_MARK, Money.ZERO, Money.ZERO));
+        for (int i = 0; i < PRACTICE_RUNS; i++) {
+            var _ = new Sealer(cluster, Digest.ZERO).seal(values, RANDOM);
+        }
+    }
+
+    List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Setting setting) {
+        Sealer sealer = new Sealer(cluster, auction);
+        Sealer.Bidder bidder = new Sealer.Bidder(key, shard);
+        return inRuns(drafts, run -> {
+            List<Sealer.Value> values = run.stream()
+                    .map(draft -> new Sealer.Value(
+                            bidder,
+                            setting.terms().position(draft.id().lot()),
+                            draft.id().line(),
+                            draft.revision(),
+                            draft.mark(),
+                            draft.amount(),
+                            draft.deposit()))
+                    .toList();
+            Entries entries = setting.writeOnly() ? sealer.sealWriteOnly(values, RANDOM) : sealer.seal(values, RANDOM);
+            return IntStream.range(0, run.size()).mapToObj(i -> {
+                Draft draft = run.get(i);
+                return new Fact.Sealed(
+                        entries.only(i),
+                        draft.id().lot(),
+                        draft.amount(),
+                        draft.reference(),
+                        setting.givenNs(),
+                        draft.timed());
+            });
+        });
+    }
+
+    /** It leaves out what no tally would look at. */
+    List<Fact.Found> readBack(Entries entries, List<SigningKey> keys, Listing listing) {
+        Sealer sealer = new Sealer(cluster, auction);
+        List<Entries> sound = IntStream.range(0, entries.count())
+                .filter(i ->
+                        !entries.isRetired(i) && entries.lot(i) < listing.lots().size())
+                .mapToObj(entries::only)
+                .toList();
+        return inRuns(sound, run -> {
+            Entries all = Entries.concat(run);
+            List<long[]> byKey =
+                    keys.stream().map(key -> sealer.readBack(key, all)).toList();
+            return IntStream.range(0, run.size())
+                    .mapToObj(i -> new Fact.Found(
+                            run.get(i),
+                            listing.lots().get(all.lot(i)).name(),
+                            byKey.stream()
+                                    .flatMap(cents -> Amounts.money(cents[i]).stream())
+                                    .findFirst()));
+        });
+    }
+
+    /** Works on every processor, and keeps the order. */
+    private static <T, R> List<R> inRuns(List<T> all, Function<List<T>, Stream<R>> work) {
+        return all.stream().gather(Gatherers.windowFixed(TOGETHER)).toList().parallelStream()
+                .flatMap(work)
+                .toList();
+    }
+}

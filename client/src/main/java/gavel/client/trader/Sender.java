@@ -1,0 +1,184 @@
+package gavel.client.trader;
+
+import gavel.client.Bidding;
+import gavel.client.Fate;
+import gavel.client.Futures;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.tally.ProvedRow;
+import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Summary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The one place where a listing's stored entries are sent, and where their fates are asked for. Thread-safe. */
+final class Sender {
+    private static final int ASKED_TOGETHER = 4096;
+    private static final int PROGRESS_MS = 100;
+
+    private record Answer(Word word, Fate fate) {}
+
+    private final Stores stores;
+    private final Stores.Store store;
+    private final Supplier<Bidding> connect;
+    private @Nullable Bidding bidding;
+
+    /** Each completes once its answer is among the {@link #arrived}. It is guarded as words are. */
+    private final Map<Word, CompletableFuture<Void>> onTheirWay = new HashMap<>();
+
+    /** Answers come on the library's threads, which must not wait for a look. */
+    private final Queue<Answer> arrived = new ConcurrentLinkedQueue<>();
+
+    Sender(Stores stores, Stores.Store store, Supplier<Bidding> connect) {
+        this.stores = stores;
+        this.store = store;
+        this.connect = connect;
+    }
+
+    /** From the first call on, the client keeps its connections ready for the close. */
+    synchronized Bidding bidding() {
+        if (bidding == null) {
+            bidding = connect.get();
+        }
+        return bidding;
+    }
+
+    /**
+     * Sends those that have no receipt and are not on their way. It returns once each has an answer, none has come for
+     * {@code patience}, or the thread is interrupted. The sending goes on behind it.
+     */
+    void send(List<Word> words, Progress progress, Duration patience) {
+        await(stores.look(() -> start(words)), progress, patience);
+        collect();
+    }
+
+    /** Takes in the answers that have come. */
+    void collect() {
+        var _ = stores.look(() -> {
+            List<Answer> answers =
+                    Stream.generate(arrived::poll).takeWhile(Objects::nonNull).toList();
+            answers.forEach(answer -> onTheirWay.remove(answer.word()));
+            return learn(answers);
+        });
+    }
+
+    /** Asks for the receipts of the entries in doubt, and sends none. */
+    void lookUp() {
+        collect();
+        List<Word> inDoubt = stores.look(() -> store.words().unproven().stream()
+                .filter(word -> !word.hasFailed() && !onTheirWay.containsKey(word))
+                .toList());
+        ask(inDoubt, Progress.NONE, run -> bidding().lookUp(run));
+    }
+
+    /** Asks for each entry's row, after the settlement. */
+    void lookUpRows(Supplier<Summary> result, Progress progress) {
+        List<Word> open = stores.look(() -> store.words().all().stream()
+                .filter(word -> word.revealed.isEmpty() && !word.excluded)
+                .toList());
+        if (!open.isEmpty()) {
+            Summary summary = result.get();
+            ask(open, progress, run -> bidding().fates(summary, run));
+        }
+    }
+
+    private List<CompletableFuture<Void>> start(List<Word> words) {
+        collect();
+        List<Word> due = words.stream().filter(word -> !word.isProven()).toList();
+        Map<Boolean, List<Word>> byIsChange = due.stream()
+                .filter(word -> !onTheirWay.containsKey(word))
+                .collect(Collectors.groupingBy(word -> word.isWithdrawal()
+                        || word.listing
+                                        .on(word.id.lot())
+                                        .getOrDefault(word.id.line(), List.of())
+                                        .size()
+                                > 1));
+        byIsChange.forEach((changes, some) -> {
+            Entries entries = Word.bytes(some);
+            Iterator<CompletableFuture<Fate>> fates =
+                    (changes ? bidding().sendChanges(entries) : bidding().send(entries)).iterator();
+            some.forEach(word ->
+                    onTheirWay.put(word, fates.next().thenAccept(fate -> arrived.add(new Answer(word, fate)))));
+        });
+        return due.stream().map(onTheirWay::get).toList();
+    }
+
+    /** It looks at intervals, because waking for each answer would take the thread that checks receipts as long again. */
+    private static void await(List<CompletableFuture<Void>> answers, Progress progress, Duration patience) {
+        CountDownLatch left = new CountDownLatch(answers.size());
+        answers.forEach(answer -> {
+            var _ = answer.thenRun(left::countDown);
+        });
+        try {
+            int done = 0;
+            long advancedNs = System.nanoTime();
+            while (done < answers.size() && System.nanoTime() - advancedNs < patience.toNanos()) {
+                var _ = left.await(PROGRESS_MS, TimeUnit.MILLISECONDS);
+                int now = answers.size() - (int) left.getCount();
+                if (now > done) {
+                    done = now;
+                    advancedNs = System.nanoTime();
+                    progress.sent(done, answers.size());
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Keeps the answers run by run, so that a command that is stopped need not start again. */
+    private void ask(List<Word> words, Progress progress, Function<Entries, CompletableFuture<List<Fate>>> question) {
+        for (int from = 0; from < words.size(); from += ASKED_TOGETHER) {
+            List<Word> run = words.subList(from, Math.min(words.size(), from + ASKED_TOGETHER));
+            List<Fate> fates = Futures.await(question.apply(Word.bytes(run)));
+            var _ = stores.look(() -> learn(IntStream.range(0, run.size())
+                    .mapToObj(i -> new Answer(run.get(i), fates.get(i)))
+                    .toList()));
+            var _ = stores.flush();
+            progress.sent(from + run.size(), words.size());
+        }
+    }
+
+    private int learn(List<Answer> answers) {
+        Map<ReceiptHeader, Fact.Receipts> byBatch = new HashMap<>();
+        for (Answer answer : answers) {
+            Word word = answer.word();
+            switch (answer.fate()) {
+                case Fate.Acknowledged(Receipt receipt) ->
+                    byBatch.computeIfAbsent(
+                                    receipt.next().header(), _ -> new Fact.Receipts(receipt.next(), new ArrayList<>()))
+                            .leaves()
+                            .add(new Fact.Leaf(word.slot, receipt.path()));
+                case Fate.Revealed(RevealedRow row, ProvedRow proof) ->
+                    store.learn(
+                            new Fact.Revealed(word.slot, row, Optional.of(proof).filter(_ -> word.receipt.isEmpty())));
+                case Fate.Excluded _ -> store.learn(new Fact.Excluded(word.slot));
+                case Fate.Refused _, Fate.Unknown _ ->
+                    answer.fate()
+                            .against()
+                            .filter(reason -> !word.against.equals(Optional.of(reason)))
+                            .ifPresent(reason -> store.learn(new Fact.TurnedAway(word.slot, reason)));
+            }
+        }
+        byBatch.values().forEach(store::learn);
+        return answers.size();
+    }
+}

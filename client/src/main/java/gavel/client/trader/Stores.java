@@ -1,0 +1,134 @@
+package gavel.client.trader;
+
+import gavel.client.legacy.OldBids;
+import gavel.wire.Digest;
+import gavel.wire.MalformedException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * An account's folder at work: for each listing an outbox, a cache, and the {@link Words} that they add up to. One monitor
+ * guards them all, since every auction draws on the same funds, and nothing waits for a validator while it holds that.
+ */
+final class Stores {
+    private final AccountFolder folder;
+    private final int shard;
+    private final Map<Digest, Store> stores = new ConcurrentHashMap<>();
+    private long looks;
+
+    Stores(AccountFolder folder, int shard) {
+        this.folder = folder;
+        this.shard = shard;
+    }
+
+    Store of(Digest auction) {
+        return stores.computeIfAbsent(auction, Store::new);
+    }
+
+    /** Runs {@code work} alone, on all that any process has stored. Words may be touched only inside it. */
+    synchronized <T> T look(Supplier<T> work) {
+        looks++;
+        return work.get();
+    }
+
+    /** Writes what has been learnt, and says what could not be. */
+    List<String> flush() {
+        return stores.values().stream()
+                .flatMap(store -> store.cache.flush().stream())
+                .map(problem -> problem + ": what validators said will be asked for again")
+                .toList();
+    }
+
+    /** One listing's part. */
+    final class Store {
+        private final Digest auction;
+        private final Journal outbox;
+        private final Journal cache;
+        private final Words words;
+        private final Turns turns = new Turns(this::transact);
+        private final List<Word> unwritten = new ArrayList<>();
+        private Optional<String> oldDamage = Optional.empty();
+        private long caughtUp = -1;
+
+        private Store(Digest auction) {
+            this.auction = auction;
+            Path path = folder.auctions().resolve(auction.toString());
+            this.outbox = new Journal(path.resolve("outbox"));
+            this.cache = new Journal(path.resolve("cache"));
+            this.words = new Words(auction, shard);
+        }
+
+        /** Only inside a look. */
+        Words words() {
+            if (caughtUp < 0) {
+                readOldBids();
+            }
+            if (caughtUp != looks) {
+                outbox.unread().forEach(words::apply);
+                cache.unread().forEach(words::apply);
+                caughtUp = looks;
+            }
+            return words;
+        }
+
+        /** Only inside a look. */
+        Optional<String> damage() {
+            return oldDamage.or(() -> Optional.of(outbox)
+                    .filter(Journal::isDamaged)
+                    .map(it -> it.path() + " is damaged, so an instruction that no validator took may be lost"));
+        }
+
+        /** Only inside a look. The next {@link #flush} puts it in the cache. */
+        void learn(Fact fact) {
+            words().apply(fact);
+            cache.keep(fact);
+        }
+
+        /**
+         * A look in which {@code work} may {@link #add} entries, while no other process can. It returns once they are on
+         * disk, and throws if they are not. Threads that wait together share the write.
+         */
+        <T> T write(Supplier<T> work) {
+            return turns.take(work);
+        }
+
+        Word add(Fact.Sealed sealed) {
+            unwritten.add(words().add(sealed));
+            return unwritten.getLast();
+        }
+
+        private void transact(Runnable work) {
+            FolderLock.of(folder.auctions()).hold(() -> {
+                var _ = look(() -> {
+                    try {
+                        work.run();
+                        if (!unwritten.isEmpty()) {
+                            outbox.store(unwritten.stream()
+                                    .map(word -> word.sealed.orElseThrow())
+                                    .toList());
+                            unwritten.clear();
+                        }
+                        return words;
+                    } finally {
+                        unwritten.forEach(words::remove);
+                        unwritten.clear();
+                    }
+                });
+            });
+        }
+
+        private void readOldBids() {
+            try {
+                OldBids.read(folder.oldBids(auction)).forEach(words::add);
+            } catch (MalformedException | UncheckedIOException e) {
+                oldDamage = Optional.of("the bids that an earlier release stored are not shown: " + e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all that an answer about one auction rests on: the account, and its entries in that auction's listings and in every
+ * other that is unsettled. Callers share a read, but never one that began before they asked. Thread-safe.
+ */
+final class Survey {
+    /**
+     * How a read went. What it found is in the stores.
+     *
+     * @param shortfall present unless a quorum has shown everything
+     * @param unseen what validators say is held, if an unsettled auction cannot be read with the folder's keys
+     */
+    record Reading(Optional<ClusterException> shortfall, Money unseen) {
+        static Reading failed(String why) {
+            return new Reading(Optional.of(new ClusterException(false, why)), Money.ZERO);
+        }
+
+        Optional<String> doubt() {
+            return shortfall.map(ClusterException::getMessage);
+        }
+    }
+
+    private final Trader trader;
+    private final Digest auction;
+    private @Nullable CompletableFuture<Reading> next;
+    private boolean busy;
+    private volatile Reading last = Reading.failed("the cluster has not been asked yet");
+    private volatile boolean everWhole;
+
+    Survey(Trader trader, Digest auction) {
+        this.trader = trader;
+        this.auction = auction;
+    }
+
+    Reading last() {
+        return last;
+    }
+
+    /** Whether this process has ever read a quorum. */
+    boolean wasEverWhole() {
+        return everWhole;
+    }
+
+    synchronized CompletableFuture<Reading> start() {
+        if (next == null) {
+            next = new CompletableFuture<>();
+        }
+        if (!busy) {
+            busy = true;
+            Thread.startVirtualThread(this::serve);
+        }
+        return next;
+    }
+
+    /** Waits for as long as it takes. Every question of a read has its own limit. */
+    static Reading await(CompletableFuture<Reading> read) {
+        return await(read, ChronoUnit.DAYS.getDuration());
+    }
+
+    static Reading await(CompletableFuture<Reading> read, Duration patience) {
+        try {
+            return read.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            return Reading.failed("too few validators have answered so far");
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return Reading.failed("the wait for the validators was interrupted");
+        } catch (ExecutionException _) {
+            return Futures.join(read);
+        }
+    }
+
+    private void serve() {
+        for (var read = take(); read.isPresent(); read = take()) {
+            try {
+                last = read();
+                everWhole |= last.shortfall().isEmpty();
+                read.get().complete(last);
+            } catch (RuntimeException | Error e) {
+                read.get().completeExceptionally(e);
+            }
+        }
+    }
+
+    private synchronized Optional<CompletableFuture<Reading>> take() {
+        Optional<CompletableFuture<Reading>> taken = Optional.ofNullable(next);
+        next = null;
+        busy = taken.isPresent();
+        return taken;
+    }
+
+    /** What is known says where to start. The account's answer then says whether there is more to read. */
+    private Reading read() {
+        Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
+        startDue(reads);
+        try {
+            if (!info().hasEnded()) {
+                var _ = trader.account();
+            }
+            // It brings the time, which says whether the close has passed.
+            reads.values().forEach(Futures::join);
+            if (mayHaveNews()) {
+                var _ = trader.auctions();
+            }
+            Optional<ClusterException> shortfall = Optional.empty();
+            boolean unseen = false;
+            for (AuctionInfo listing : startDue(reads)) {
+                Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
+                // An earlier listing may be archived, and another auction may take a key that the folder lacks.
+                boolean own = listing.id().equals(auction);
+                shortfall = shortfall.or(() -> failure.filter(it -> own || !it.isRefusal()));
+                unseen |= !own && !listing.hasEnded() && (failure.isPresent() || isOld(listing));
+            }
+            boolean counted = unseen && shortfall.isEmpty();
+            return new Reading(
+                    shortfall, counted ? trader.countedAccount().balance().held() : Money.ZERO);
+        } catch (ClusterException e) {
+            reads.values().forEach(Futures::join);
+            return new Reading(Optional.of(e), Money.ZERO);
+        }
+    }
+
+    private boolean mayHaveNews() {
+        Catalogue catalogue = trader.catalogue;
+        AuctionInfo info = info();
+        if (!catalogue.hasPosition(auction) || info.hasEnded()) {
+            return !catalogue.hasPosition(auction) || catalogue.present(auction).stage() == Stage.CANCELLED;
+        }
+        Fact.Admitted admitted = catalogue.admitted();
+        return admitted.to(auction).isEmpty()
+                || !admitted.admissions().stream().allMatch(it -> catalogue.hasPosition(it.auction()))
+                || trader.client.clock().passedNs().orElse(0) >= info.closeNs();
+    }
+
+    private List<AuctionInfo> startDue(Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
+        Catalogue catalogue = trader.catalogue;
+        Stream<AuctionInfo> unsettled = catalogue.admitted().admissions().stream()
+                .map(AccountInfo.Admission::auction)
+                .filter(other -> !info().hasEnded() && catalogue.hasPosition(other))
+                .map(catalogue::auction);
+        List<AuctionInfo> due = Stream.concat(catalogue.lineage(auction).reversed().stream(), unsettled)
+                .distinct()
+                .toList();
+        due.forEach(listing -> reads.computeIfAbsent(
+                listing,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> new ListingRead(trader, listing).read(), Thread::startVirtualThread)));
+        return due;
+    }
+
+    private boolean isOld(AuctionInfo listing) {
+        return trader.stores.look(() -> trader.stores.of(listing.id()).words().isOld());
+    }
+
+    private AuctionInfo info() {
+        return trader.catalogue.auction(auction);
+    }
+}

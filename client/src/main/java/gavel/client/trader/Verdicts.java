@@ -1,0 +1,123 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.Plan.Action;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Line;
+import gavel.protocol.ledger.Stage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Says what came of a plan, by the view after its entries were sent and the cluster was read again. */
+final class Verdicts {
+    static final String OVERRIDDEN = "a later instruction for this bid has taken its place";
+
+    private record Judged(Verdict verdict, Optional<String> why) {
+        Judged(Verdict verdict, String why) {
+            this(verdict, Optional.of(why));
+        }
+    }
+
+    private final Command.Stored stored;
+    private final View view;
+    private final Survey.Reading reading;
+    private final Map<LineId, Word> words = new HashMap<>();
+    private final Set<Word> sealed;
+    private final Set<LineId> shown = new HashSet<>();
+
+    Verdicts(Command.Stored stored, View view, Survey.Reading reading) {
+        this.stored = stored;
+        this.view = view;
+        this.reading = reading;
+        this.sealed = Set.copyOf(stored.sealed());
+        stored.words().forEach(word -> words.put(word.id, word));
+    }
+
+    Outcome outcome(List<String> unwritten) {
+        List<Outcome.Row> rows =
+                stored.planned().steps().stream().map(this::row).toList();
+        Caveats caveats = stored.auction().caveats(view, reading, unexpected(), unwritten);
+        long open = words.values().stream()
+                .filter(word -> !shown.contains(word.id) && view.counts(word) && !word.isProven() && !word.hasFailed())
+                .count();
+        Optional<String> doubt = caveats.doubt()
+                .or(() -> Optional.of(open + " earlier instructions were sent again, and have no receipt yet")
+                        .filter(_ -> open > 0));
+        return new Outcome(
+                view.auction(), rows, new Caveats(doubt, caveats.excess(), caveats.alerts(), caveats.notes()));
+    }
+
+    private Outcome.Row row(Step step) {
+        LineView line = view.line(new LineId(step.lot(), Line.parse(step.line())));
+        shown.add(line.id());
+        if (step.action() == Action.LEAVE_OUT) {
+            return new Outcome.Row(step, Verdict.LEFT_OUT, line.bid(), step.whyLeftOut());
+        }
+        Optional<Word> word = Optional.ofNullable(words.get(line.id()));
+        Judged judged = word.map(it -> judge(line, it))
+                .orElseGet(() -> step.action() == Action.PASS_OVER
+                        ? new Judged(Verdict.DONE, Optional.empty())
+                        : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN));
+        Verdict verdict = judged.verdict();
+        Optional<Word> bid = switch (step.action()) {
+            case WITHDRAW -> line.shown();
+            case PASS_OVER ->
+                line.all().stream()
+                        .filter(it -> it.amount.isPresent() && it.amount.equals(step.amount()))
+                        .findFirst();
+            default -> verdict == Verdict.DONE ? line.firm() : word.or(line::shown);
+        };
+        return new Outcome.Row(
+                step,
+                verdict == Verdict.DONE && step.action() == Action.PASS_OVER ? Verdict.PASSED_OVER : verdict,
+                bid.map(line::bid).map(it -> it.answering(step.reference(), verdict == Verdict.UNCONFIRMED)),
+                judged.why());
+    }
+
+    /** A higher word that says the same is no override: two machines may have been given one file. */
+    private Judged judge(LineView line, Word word) {
+        List<Word> since = line.downTo(word);
+        if (!view.counts(word)) {
+            return view.auction().stage() == Stage.CANCELLED
+                    ? new Judged(Verdict.WAITING, "the listing was cancelled, and this is kept as the bid's last word")
+                    : new Judged(Verdict.REFUSED, "its key was revoked, or the account was suspended");
+        } else if (word.hasFailed()) {
+            return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
+        } else if (since.isEmpty()
+                || since.stream().anyMatch(later -> !later.hasFailed() && !later.saysTheSame(word))) {
+            return new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
+        } else if (since.stream().noneMatch(later -> view.counts(later) && later.isProven())) {
+            Optional<String> strays = stored.auction().trader.client.clock().strays();
+            return new Judged(
+                    Verdict.UNCONFIRMED,
+                    word.against
+                            .map(reason -> "not taken so far: " + reason.explanation())
+                            .orElse("it has no receipt yet"
+                                    + strays.map(it -> ", and " + it).orElse("")));
+        } else if (reading.doubt().isPresent()) {
+            return new Judged(
+                    Verdict.UNCONFIRMED,
+                    "it has a receipt, but " + reading.doubt().get());
+        } else if (word.isUntimed() && sealed.contains(word)) {
+            return new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED);
+        }
+        return new Judged(Verdict.DONE, Optional.empty());
+    }
+
+    /** Another machine may have bid on a lot since the plan, or before it and unseen. */
+    private List<String> unexpected() {
+        return stored.planned().expected().entrySet().stream()
+                .flatMap(lot -> view.on(lot.getKey()).stream()
+                        .filter(line -> !shown.contains(line.id())
+                                && !lot.getValue().contains(line.id().line())))
+                .flatMap(line -> line.possibleBid().stream())
+                .map(bid -> "the account has another bid%s on %s, in slot %s"
+                        .formatted(bid.amount.map(amount -> " of " + amount).orElse(""), bid.id.lot(), bid.slot))
+                .toList();
+    }
+}

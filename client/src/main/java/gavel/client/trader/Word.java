@@ -1,0 +1,101 @@
+package gavel.client.trader;
+
+import gavel.protocol.Money;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.file.Evidence;
+import gavel.protocol.file.ReceiptFile;
+import gavel.protocol.file.RowProofFile;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.tally.Status;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+
+/** One entry of the account, and what is known of it. What is known only grows. It is guarded as its {@link Words} are. */
+final class Word {
+    final Words listing;
+    final Digest slot;
+    final Entries entry;
+    final LineId id;
+    final Precedence precedence;
+    final Money deposit;
+    final long mark;
+
+    /** Empty for a withdrawal, and if it cannot be read. */
+    Optional<Money> amount = Optional.empty();
+
+    /** Empty also if only another folder has the text. */
+    String reference = "";
+
+    /** Present if this folder sealed it. */
+    Optional<Fact.Sealed> sealed = Optional.empty();
+
+    Optional<Receipt> receipt = Optional.empty();
+    Optional<Fact.Revealed> revealed = Optional.empty();
+    Optional<Reason> against = Optional.empty();
+    boolean excluded;
+
+    Word(Words listing, Entries entry, LineId id, Precedence precedence, long mark) {
+        this.listing = listing;
+        this.slot = precedence.slot();
+        this.entry = entry;
+        this.id = id;
+        this.precedence = precedence;
+        this.deposit = new Money(entry.depositCents(0));
+        this.mark = mark;
+    }
+
+    static Entries bytes(List<Word> words) {
+        return Entries.concat(words.stream().map(word -> word.entry).toList());
+    }
+
+    boolean isWithdrawal() {
+        return precedence.withdrawal();
+    }
+
+    boolean isOwn() {
+        return sealed.isPresent();
+    }
+
+    /** Whether it was given without the validators' time, so that an earlier instruction may yet override it. */
+    boolean isUntimed() {
+        return sealed.filter(it -> !it.timed()).isPresent();
+    }
+
+    /** Whether a revocation or a suspension has put it out of its listing. */
+    boolean isVoided() {
+        return !listing.voided().isEmpty() && listing.voided().contains(entry.key(0));
+    }
+
+    /** Whether it is known to be in its listing's cut. */
+    boolean isProven() {
+        return receipt.isPresent() || revealed.isPresent();
+    }
+
+    /** Whether it is known not to be. */
+    boolean hasFailed() {
+        return !isProven() && (excluded || against.filter(Reason::isFinal).isPresent());
+    }
+
+    Optional<Rank> rank() {
+        return receipt.map(Receipt::rank).or(() -> revealed.map(it -> it.row().rank()));
+    }
+
+    Optional<Status> status() {
+        return revealed.map(it -> it.row().status());
+    }
+
+    Optional<Evidence> evidence() {
+        return receipt.<Evidence>map(it -> new ReceiptFile(slot, it))
+                .or(() -> revealed.flatMap(Fact.Revealed::proof).map(proof -> new RowProofFile(slot, proof)));
+    }
+
+    boolean saysTheSame(Word other) {
+        return isWithdrawal()
+                ? other.isWithdrawal()
+                : equals(other) || (amount.isPresent() && amount.equals(other.amount) && deposit.equals(other.deposit));
+    }
+}

@@ -1,0 +1,221 @@
+package gavel.client.trader;
+
+import gavel.client.legacy.OldEntry;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Receipt;
+import gavel.wire.Digest;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** All that is known of one account in one listing. It is a sum of facts, in any order and however often each comes. */
+final class Words {
+    private final Digest auction;
+    private final int shard;
+    private final Map<Digest, Word> bySlot = new LinkedHashMap<>();
+    private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
+    private final Set<Word> unproven = new LinkedHashSet<>();
+    private final Set<VerifyingKey> voided = new HashSet<>();
+    private Optional<Terms> terms = Optional.empty();
+    private long readNs;
+    private int completeAt = -1;
+    private boolean old;
+    private int unshown;
+
+    // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
+    private final Map<LineId, Long> heldCents = new HashMap<>();
+    private final Set<LineId> changed = new HashSet<>();
+    private BigInteger allHeldCents = BigInteger.ZERO;
+
+    Words(Digest auction, int shard) {
+        this.auction = auction;
+        this.shard = shard;
+    }
+
+    Digest auction() {
+        return auction;
+    }
+
+    Optional<Terms> terms() {
+        return terms;
+    }
+
+    Set<VerifyingKey> voided() {
+        return voided;
+    }
+
+    /** The validators' time at a recent read of a quorum, or 0 if there has been none. */
+    long readNs() {
+        return readNs;
+    }
+
+    /** Whether the listing has ended, and validators have no entry that is not here. */
+    boolean isComplete() {
+        return completeAt == bySlot.size();
+    }
+
+    /** Whether it was listed before 4.0.0. */
+    boolean isOld() {
+        return old;
+    }
+
+    /** How many entries of such a listing another folder sealed. They follow rules that only an audit still knows. */
+    int unshown() {
+        return unshown;
+    }
+
+    Collection<Word> all() {
+        return bySlot.values();
+    }
+
+    Collection<Word> unproven() {
+        return unproven;
+    }
+
+    Optional<Word> in(Digest slot) {
+        return Optional.ofNullable(bySlot.get(slot));
+    }
+
+    Set<String> lots() {
+        return byLot.keySet();
+    }
+
+    Map<Line, List<Word>> on(String lot) {
+        return byLot.getOrDefault(lot, Map.of());
+    }
+
+    /** The most that the line can hold, whichever of its entries in doubt arrive. */
+    long heldCents(LineId id) {
+        List<Word> words = on(id.lot()).getOrDefault(id.line(), List.of()).stream()
+                .filter(word -> !word.isVoided() && !word.hasFailed())
+                .toList();
+        Optional<Precedence> firm = words.stream()
+                .filter(Word::isProven)
+                .map(word -> word.precedence)
+                .max(Comparator.naturalOrder());
+        return words.stream()
+                .filter(word -> firm.isEmpty() || !firm.get().overrides(word.precedence))
+                .mapToLong(word -> word.deposit.cents())
+                .max()
+                .orElse(0);
+    }
+
+    BigInteger heldCents() {
+        for (LineId id : changed) {
+            long cents = heldCents(id);
+            long before = Objects.requireNonNullElse(heldCents.put(id, cents), 0L);
+            allHeldCents = allHeldCents.add(BigInteger.valueOf(cents - before));
+        }
+        changed.clear();
+        return allHeldCents;
+    }
+
+    void apply(Fact fact) {
+        switch (fact) {
+            case Fact.Sealed sealed -> add(sealed);
+            case Fact.Found found -> add(found.entry(), found.lot(), found.amount());
+            case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> leaves) ->
+                leaves.forEach(leaf -> learn(leaf.slot(), word -> {
+                    word.receipt = word.receipt.or(() -> Optional.of(new Receipt(certificate, leaf.path())));
+                }));
+            case Fact.TurnedAway(Digest slot, Reason reason) ->
+                learn(slot, word -> word.against = word.hasFailed() ? word.against : Optional.of(reason));
+            case Fact.Revealed revealed ->
+                learn(revealed.slot(), word -> {
+                    word.revealed = Optional.of(revealed);
+                    word.amount = word.amount.or(revealed.row()::amount);
+                });
+            case Fact.Excluded(Digest slot) -> learn(slot, word -> word.excluded = true);
+            case Fact.Listed(Listing listing) -> terms = Optional.of(new Terms(listing));
+            case Fact.Read read -> {
+                readNs = Math.max(readNs, read.timeNs());
+                old |= !read.hasLines();
+                unshown = read.unshown();
+                if (voided.addAll(read.voided())) {
+                    changed.addAll(heldCents.keySet());
+                }
+            }
+            case Fact.Complete(int entries) -> completeAt = entries;
+            case Fact.Heard _, Fact.Admitted _ -> {}
+        }
+    }
+
+    Word add(Fact.Sealed sealed) {
+        Word word = add(sealed.entry(), sealed.lot(), sealed.amount());
+        word.sealed = Optional.of(sealed);
+        word.reference = sealed.reference();
+        return word;
+    }
+
+    /** Takes an entry from a folder of an earlier release, which is only shown. */
+    void add(OldEntry old) {
+        Word word = new Word(this, old.entry(), new LineId(old.lot(), old.line()), old.precedence(), Entries.NO_MARK);
+        this.old = true;
+        word.amount = old.amount();
+        word.reference = old.reference();
+        word.receipt = old.receipt();
+        word.against = old.refusal();
+        word.revealed = old.row().map(row -> new Fact.Revealed(word.slot, row, old.proof()));
+        word.excluded = old.excluded();
+        index(word);
+    }
+
+    /** For an entry that could not be stored, and so was never sent. */
+    void remove(Word word) {
+        bySlot.remove(word.slot);
+        unproven.remove(word);
+        on(word.id.lot()).computeIfPresent(word.id.line(), (_, words) -> {
+            words.remove(word);
+            return words.isEmpty() ? null : words;
+        });
+        changed.add(word.id);
+    }
+
+    private Word add(Entries entry, String lot, Optional<Money> amount) {
+        Digest slot = entry.slot(auction, shard, 0);
+        Word word = in(slot).orElseGet(() -> index(
+                new Word(this, entry, new LineId(lot, entry.line(0, slot)), entry.precedence(0, slot), entry.mark(0))));
+        word.amount = word.amount.or(() -> amount);
+        return word;
+    }
+
+    private Word index(Word word) {
+        bySlot.put(word.slot, word);
+        byLot.computeIfAbsent(word.id.lot(), _ -> new LinkedHashMap<>(2))
+                .computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1))
+                .add(word);
+        changed.add(word.id);
+        if (!word.isProven()) {
+            unproven.add(word);
+        }
+        return word;
+    }
+
+    private void learn(Digest slot, Consumer<Word> news) {
+        in(slot).ifPresent(word -> {
+            news.accept(word);
+            changed.add(word.id);
+            if (word.isProven()) {
+                unproven.remove(word);
+            }
+        });
+    }
+}
