@@ -7,13 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.former.AccountFolder;
-import gavel.client.former.BidStore;
-import gavel.client.former.Bids;
-import gavel.client.former.Consent;
-import gavel.client.former.Note;
-import gavel.client.former.OwnBid;
-import gavel.client.former.Trader;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -54,7 +52,6 @@ import picocli.CommandLine;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 abstract class Market {
     static final String LOTS = "lot;reserve;deposit;lowest;highest\nnorth;100;500;10;400\nsouth;100;;;\n";
-    static final Consent FURTHER = new Consent(false, true);
 
     /** Five seconds of pauses, the "few" that are promised. Counting them, not the time, spares a stalled machine. */
     private static final int MOST_POLLS = 50;
@@ -127,95 +124,11 @@ abstract class Market {
         return to;
     }
 
-    /** Leaves the store as a crash just after sealing would. */
-    void loseTheReceipts() throws IOException {
-        deleteFromStore(file -> !file.endsWith("1.bids"));
-    }
-
-    /** Leaves the store as a crash just after sending would. */
-    void loseTheLastAnswer() throws IOException {
-        Files.delete(lastStoreFile());
-    }
-
-    /** Puts a refusal in the place of the receipt, since validators refuse a checked bid only in a race. */
-    void storeAsRefused(String line) throws IOException {
-        Digest slot = Digest.fromHex(json(line).path("slot").asText());
-        storeRefusal(lastStoreFile(), slot);
-    }
-
-    static void storeRefusal(Path file, Digest slot) throws IOException {
-        storeRefusal(file, slot, Reason.INSUFFICIENT_FUNDS);
-    }
-
-    /** The first entry in the store's last file. */
-    BidStore.Sealed lastSealed() throws IOException {
-        BidStore.Stored stored = Wire.decode(BidStore.Stored.class, Files.readAllBytes(lastStoreFile()));
-        return Wire.decode(BidStore.Change.class, stored.change()).sealed().getFirst();
-    }
-
-    static void storeRefusal(Path file, Digest slot, Reason reason) throws IOException {
-        store(file, new BidStore.Change(List.of(), List.of(), List.of(new Note.Refused(slot, reason))));
-    }
-
-    /** Leaves an entry in the store that no validator has seen. The wish must give its deposit. */
-    Entries storeUnsent(Wish wish, int lot, Optional<Change> change) throws IOException {
-        return storeUnsent(folder.resolve(name), wish, lot, change);
-    }
-
-    Entries storeUnsent(Path account, Wish wish, int lot, Optional<Change> change) throws IOException {
-        Path store = Files.createDirectories(storeOf(account));
-        Digest auction = Digest.fromHex(store.getFileName().toString());
-        Sealer.Bidder bidder = new Sealer.Bidder(
-                AccountFolder.open(folder.resolve(name)).keys().getFirst(), 0);
-        Sealer.Draft draft =
-                new Sealer.Draft(bidder, lot, wish.amount(), wish.deposit().orElseThrow(), change);
-        Entries entry = new Sealer(cluster.folder().cluster(), auction).bids(List.of(draft), new SecureRandom());
-        BidStore.Sealed sealed = new BidStore.Sealed(entry.slot(auction, 0, 0), entry, wish);
-        store(
-                store.resolve((filesIn(store) + 1) + ".bids"),
-                new BidStore.Change(List.of(sealed), List.of(), List.of()));
-        return entry;
-    }
-
-    private static void store(Path file, BidStore.Change content) throws IOException {
-        byte[] change = Wire.encode(content);
-        Digest checksum = new Domain("bid-store").hashRaw(change, 0, change.length);
-        Files.write(file, Wire.encode(new BidStore.Stored(1, checksum, change)));
-    }
-
-    /** A link to nowhere looks like no file, and yet takes the name. */
-    static void block(Path file) {
-        assertThatCode(() -> Files.createSymbolicLink(file, folder.resolve("nowhere")))
-                .doesNotThrowAnyException();
-    }
-
     AuctionInfo auction() {
         return withCluster(client -> Futures.await(client.reader().auction(name)));
     }
 
-    Path storeFile(int number) {
-        return storeOf(folder.resolve(name)).resolve(number + ".bids");
-    }
-
-    private Path storeOf(Path account) {
-        return account.resolve("bids").resolve(auction().id().toString());
-    }
-
-    Path lastStoreFile() throws IOException {
-        return storeFile(storeFiles());
-    }
-
-    int storeFiles() throws IOException {
-        return filesIn(storeOf(folder.resolve(name)));
-    }
-
-    private static int filesIn(Path store) throws IOException {
-        try (Stream<Path> files = Files.list(store)) {
-            return (int) files.filter(file -> file.toString().endsWith(".bids")).count();
-        }
-    }
-
-    /** Keeps one view of the store throughout, as the desk does. */
+    /** As a running program has them. */
     <T> T withBids(Function<Bids, T> work) {
         return withBids(folder.resolve(name), work);
     }
@@ -225,35 +138,9 @@ abstract class Market {
                 .bids(Futures.await(client.reader().auction(name)))));
     }
 
-    /** The same for instructions that were given a while ago. */
-    <T> T given(Duration ago, Function<Bids, T> work) {
-        return given(folder.resolve(name), ago, work);
-    }
-
-    <T> T given(Path copy, Duration ago, Function<Bids, T> work) {
-        InstantSource then = InstantSource.fixed(Instant.now().minus(ago));
-        return withCluster(client -> work.apply(new Trader(client, AccountFolder.open(copy), then).bids(auction())));
-    }
-
-    /** Replaces a bid as a fast clock would, so that the folder's next changes to it can only count on from there. */
-    OwnBid replaceAhead(String lot, int euros) {
-        return given(
-                Duration.ofMinutes(-30), bids -> bids.replace(lot, new Money(100L * euros), Optional.empty(), false));
-    }
-
     static <T> T withCluster(Function<Client, T> work) {
         try (Network network = new Network(cluster.folder().cluster())) {
             return work.apply(network.client());
-        }
-    }
-
-    void deleteFromStore(Predicate<Path> which) throws IOException {
-        try (Stream<Path> files = Files.walk(folder.resolve(name))) {
-            for (Path file : files.filter(path -> path.toString().endsWith(".bids"))
-                    .filter(which)
-                    .toList()) {
-                Files.delete(file);
-            }
         }
     }
 
@@ -279,16 +166,22 @@ abstract class Market {
 
     Ran run(String line, Object... values) {
         var next = Arrays.asList(values).iterator();
-        String[] args = Stream.of(line.split(" "))
+        List<String> words = Stream.of(line.split(" "))
                 .map(word -> word.equals("%s") ? next.next().toString() : word)
-                .toArray(String[]::new);
-        Map<String, Object> defaults = new HashMap<>(Map.of(
-                "--cluster", cluster.folder().clusterFile(),
-                "--key", cluster.folder().exchangeKeyFile(),
-                "--account", folder.resolve(name)));
-        if (namesAuction) {
-            defaults.put("--auction", name);
-        }
+                .toList();
+        Path account = folder.resolve(name);
+        return gavel(
+                cluster,
+                namesAuction ? Map.of("--account", account, "--auction", name) : Map.of("--account", account),
+                words);
+    }
+
+    /** Runs a command in this JVM. Beside the cluster's files, {@code options} stand in for those that it leaves out. */
+    static Ran gavel(EmbeddedCluster on, Map<String, Object> options, List<String> words) {
+        Map<String, Object> defaults = new HashMap<>(options);
+        defaults.put("--cluster", on.folder().clusterFile());
+        defaults.put("--key", on.folder().exchangeKeyFile());
+        String[] args = words.toArray(String[]::new);
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int exit = Gavel.commandLine(args)

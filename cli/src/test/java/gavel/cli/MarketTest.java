@@ -102,13 +102,6 @@ class MarketTest extends Market {
                 .returns(Exit.UNAVAILABLE.code(), Ran::exit)
                 .matches(ran -> ran.err().contains("1 acknowledged"));
 
-        Wish wish = Wish.of("north", new Money(2000), Optional.empty(), "second");
-        Path receipts = storeFile(4);
-        assertThatThrownBy(() -> withBids(own -> own.place(List.of(wish), FURTHER, (_, _) -> block(receipts))))
-                .isInstanceOfSatisfying(
-                        ClusterException.class, e -> assertThat(e.isRefusal()).isFalse())
-                .hasMessageContaining("what was sent may count");
-
         PrintWriter closed = new PrintWriter(new StringWriter());
         closed.close();
         String[] args = {"bid", "preview", bids.toString(), "--csv"};

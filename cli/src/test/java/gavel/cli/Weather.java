@@ -2,222 +2,191 @@ package gavel.cli;
 
 import gavel.core.Host;
 import gavel.core.Peer;
+import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.Incoming;
 import gavel.node.net.SocketWatcher;
-import gavel.protocol.api.Answers;
-import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
 import gavel.rehearsal.lies.ForwardingHost;
-import gavel.wire.Wire;
+import gavel.wire.Digest;
 import io.netty.channel.Channel;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Predicate;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** Faults between a {@link Market}'s traders and its validators, and the validators' clocks. None makes a test wait. */
+/** Faults between a test's traders and its validators, and the validators' clocks. None makes a test wait. */
 final class Weather implements SocketWatcher {
-    private static final String ENTRIES = "/entries";
-    private static final String RECEIPTS = "/receipts";
-    private static final String COMPARISONS = "/account-entries";
+    enum Fault {
+        /** Entries stay on their way until the test delivers them. The sender gives up at once, as it would in the end. */
+        HELD,
+        /** Validators neither list the account's entries nor tell the time. */
+        UNREAD,
+        /** They answer nothing, and entries are held. */
+        OUTAGE,
+        /** Asked for a receipt, they fail. */
+        NO_LOOKUPS,
+        /** They say of an auction's stage that they hear no quorum. */
+        STALE
+    }
 
-    private volatile Predicate<Incoming> fails = _ -> false;
-    private volatile boolean hidesReceipts;
-    private volatile boolean seemsClosed;
-    private volatile long aheadNs;
-    private volatile boolean givingUp;
-    /** Those that were opened during a fault that makes its caller give up. */
-    private final Queue<Channel> abandoned = new ConcurrentLinkedQueue<>();
+    /** An entry on its way to an auction. */
+    record Held(Digest auction, Entries entry) {}
 
-    private final AtomicInteger busyAnswers = new AtomicInteger();
+    private static final Pattern ENTRIES = Pattern.compile("/v1/auctions/(\\w+)/entries.*");
 
-    private Thread waiting;
-    /** A fault hits every trader, so it waits until the others are between commands. */
-    private final ReadWriteLock sky = new ReentrantReadWriteLock();
+    private final Queue<Channel> connections = new ConcurrentLinkedQueue<>();
+    private volatile Set<Fault> faults = Set.of();
+    private volatile Runnable beforeEntries = () -> {};
+    private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
+    private volatile CountDownLatch apart = new CountDownLatch(0);
+    private volatile Duration ahead = Duration.ZERO;
+    private Optional<Consumer<List<Held>>> holder = Optional.empty();
 
     @Override
     public void opened(Channel channel, Optional<Peer> dialled) {
-        if (givingUp && dialled.isEmpty()) {
-            abandoned.add(channel);
+        if (dialled.isEmpty() && holdsEntries()) {
+            connections.add(channel);
         }
     }
 
     boolean lets(Incoming request) {
-        if (seemsClosed && request.address().contains(ENTRIES)) {
-            request.reply(Wire.encode(Answers.all(1, new Answers.Refused(Reason.CLOSED, 0))));
-            return false;
+        String address = request.address();
+        Matcher entries = ENTRIES.matcher(address);
+        if (entries.matches()) {
+            beforeEntries.run();
+            if (holdsEntries()) {
+                hold(Digest.fromHex(entries.group(1)), request);
+                return false;
+            }
         }
-        if (hidesReceipts && request.address().contains(RECEIPTS)) {
-            request.reply(Wire.encode(Answers.all(1, new Answers.Pending())));
-            return false;
+        if (faults.contains(Fault.STALE) && address.matches("/v1/auctions(/[^/]*)?")) {
+            request.markWithoutQuorum();
         }
-        if (request.address().contains(COMPARISONS) && busyAnswers.getAndDecrement() > 0) {
-            request.fail(503, "busy", new byte[0]);
-            return false;
+        boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))
+                || (faults.contains(Fault.UNREAD) && address.matches(".*/(account-entries|status).*"))
+                || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
+        if (fails) {
+            fail(request);
         }
-        if (fails.test(request)) {
-            request.fail(500, "out of order", new byte[0]);
-            return false;
-        }
-        return true;
+        return !fails;
     }
 
     Host clock(Host real) {
         return new ForwardingHost(real) {
             @Override
             public long wallNs() {
-                return host.wallNs() + aheadNs;
+                return host.wallNs() + ahead.toNanos();
             }
 
             @Override
             public void send(List<Peer> to, Message message) {
-                host.send(to, message);
+                CountDownLatch batches = apart;
+                if (batches.getCount() == 0) {
+                    host.send(to, message);
+                } else if (message instanceof LaneMessage.Tick tick
+                        && tick.batch().isPresent()
+                        && proposers.add(this)) {
+                    batches.countDown();
+                }
             }
         };
     }
 
-    /** Sets them ahead. From five minutes on, validators refuse the traders' signed questions. */
+    /** Sets the validators' clocks so far ahead of the machine's. */
     void advanceClocks(Duration time) {
-        aheadNs = time.toNanos();
+        ahead = time;
     }
 
-    /** For work that may run beside another thread's faults, and must meet none. */
-    <T> T calmly(Supplier<T> work) {
-        sky.readLock().lock();
+    /** By the validators' clocks. */
+    Instant now() {
+        return Instant.now().plus(ahead);
+    }
+
+    /** The validators' clocks jump to the close as the work's first entry reaches one of them. */
+    <T> T closingAt(Instant close, Supplier<T> work) {
+        Duration then = Instant.now().until(close);
+        beforeEntries = () -> advanceClocks(then);
         try {
             return work.get();
         } finally {
-            sky.readLock().unlock();
+            beforeEntries = () -> {};
         }
     }
 
-    /** Validators take no entry and list none. The caller gives up at once, as it would after half a minute. */
-    <T> T withoutQuorum(Supplier<T> work) {
-        return givingUp(List.of(ENTRIES, COMPARISONS), work);
+    /** Validators hear nothing of each other until so many have each taken entries. */
+    void keepApart(int validators) {
+        proposers.clear();
+        apart = new CountDownLatch(validators);
     }
 
-    /** They answer no question about an auction, and take no entry. */
-    <T> T withoutValidators(Supplier<T> work) {
-        return givingUp(
-                List.of(ENTRIES, COMPARISONS), request -> request.address().startsWith("/v1/auctions"), work);
+    <T> T with(Fault fault, Supplier<T> work) {
+        return with(Set.of(fault), _ -> {}, work);
     }
 
-    /** They list the account's entries, and take none. */
-    <T> T withoutReceipts(Supplier<T> work) {
-        return givingUp(List.of(ENTRIES), work);
-    }
-
-    /** They take entries, and list none. */
-    <T> T withoutComparisons(Supplier<T> work) {
-        return failing(request -> request.address().contains(COMPARISONS), work);
-    }
-
-    /** Asked for one entry's receipt, they say that it has none yet. */
-    <T> T withoutLookups(Supplier<T> work) {
-        hidesReceipts = true;
+    /** @param held takes the entries that are held, on another thread */
+    <T> T with(Set<Fault> wanted, Consumer<List<Held>> held, Supplier<T> work) {
+        Thread sender = Thread.currentThread();
+        setHolder(Optional.of(held.andThen(_ -> sender.interrupt())));
+        faults = wanted;
         try {
             return work.get();
         } finally {
-            hidesReceipts = false;
-        }
-    }
-
-    /** They answer everything, and say of an auction's stage that they hear no quorum. */
-    <T> T withStaleStages(Supplier<T> work) {
-        return failing(
-                request -> {
-                    if (request.address().matches("/v1/auctions/[^/]*")) {
-                        request.markWithoutQuorum();
-                    }
-                    return false;
-                },
-                work);
-    }
-
-    /** They are too busy to list entries, for as many questions as a client asks in a second and a half. */
-    <T> T withSlowComparisons(Supplier<T> work) {
-        return busyFor(60, work);
-    }
-
-    /** The same for as long as the work takes. */
-    <T> T withStalledComparisons(Supplier<T> work) {
-        return busyFor(Integer.MAX_VALUE, work);
-    }
-
-    private <T> T busyFor(int questions, Supplier<T> work) {
-        busyAnswers.set(questions);
-        try {
-            return work.get();
-        } finally {
-            busyAnswers.set(0);
-        }
-    }
-
-    /** They answer no question for a receipt. */
-    <T> T withFailingLookups(Supplier<T> work) {
-        return failing(request -> request.address().contains(RECEIPTS), work);
-    }
-
-    /** They refuse one entry at a time as too late. */
-    <T> T asIfClosed(Supplier<T> work) {
-        seemsClosed = true;
-        try {
-            return work.get();
-        } finally {
-            seemsClosed = false;
-        }
-    }
-
-    private <T> T givingUp(List<String> routes, Supplier<T> work) {
-        return givingUp(routes, _ -> false, work);
-    }
-
-    private <T> T givingUp(List<String> routes, Predicate<Incoming> alsoFails, Supplier<T> work) {
-        Thread caller = Thread.currentThread();
-        return failing(
-                request -> {
-                    boolean lost = routes.stream().anyMatch(request.address()::contains);
-                    synchronized (this) {
-                        if (lost && waiting != null) {
-                            waiting.interrupt();
-                        }
-                    }
-                    return lost || alsoFails.test(request);
-                },
-                () -> {
-                    setWaiting(caller);
-                    givingUp = true;
-                    try {
-                        return work.get();
-                    } finally {
-                        givingUp = false;
-                        // A request that is still on its way would otherwise get through once the fault has ended.
-                        abandoned.forEach(channel -> channel.close().syncUninterruptibly());
-                        abandoned.clear();
-                    }
-                });
-    }
-
-    private synchronized void setWaiting(Thread thread) {
-        waiting = thread;
-    }
-
-    private <T> T failing(Predicate<Incoming> which, Supplier<T> work) {
-        sky.writeLock().lock();
-        fails = which;
-        try {
-            return work.get();
-        } finally {
-            fails = _ -> false;
-            setWaiting(null);
+            setHolder(Optional.empty());
             var _ = Thread.interrupted();
-            sky.writeLock().unlock();
+            // A request that is still on its way would otherwise get through once the fault has ended.
+            connections.forEach(channel -> channel.close().syncUninterruptibly());
+            connections.clear();
+            faults = Set.of();
         }
+    }
+
+    private boolean holdsEntries() {
+        return faults.contains(Fault.HELD) || faults.contains(Fault.OUTAGE);
+    }
+
+    private synchronized void setHolder(Optional<Consumer<List<Held>>> next) {
+        holder = next;
+    }
+
+    private synchronized void tellHolder(Digest auction, Entries entries) {
+        holder.ifPresent(it -> it.accept(IntStream.range(0, entries.count())
+                .mapToObj(i -> new Held(auction, entries.only(i)))
+                .toList()));
+    }
+
+    private void hold(Digest auction, Incoming request) {
+        request.readBody(new Incoming.BodyReader() {
+            private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+            @Override
+            public void add(byte[] part) {
+                body.writeBytes(part);
+            }
+
+            @Override
+            public void end() {
+                tellHolder(auction, new Entries(body.toByteArray()));
+                fail(request);
+            }
+
+            @Override
+            public void abandon() {}
+        });
+    }
+
+    private static void fail(Incoming request) {
+        request.fail(500, "out of order", new byte[0]);
     }
 }

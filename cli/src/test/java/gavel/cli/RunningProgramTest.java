@@ -1,0 +1,237 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.cli.Weather.Fault;
+import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
+import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Plan;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
+import gavel.client.trader.Slip;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A program that keeps its {@link Bids}, as the desk does, while commands are given on another machine. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RunningProgramTest {
+    private Venue venue;
+    private Player player;
+    private Path other;
+    private Bids bids;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        venue = new Venue(folder);
+        Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
+        player = new Player(venue, "hydro", 10_000, close);
+        other = player.bareKey(player.home);
+        bids = bidsGiven(InstantSource.system());
+    }
+
+    @AfterEach
+    void stop() {
+        venue.close();
+    }
+
+    @Test
+    void itLearnsOfTheSettlement() {
+        place("north", 200, 500);
+        Bids idle = bidsGiven(InstantSource.system());
+        assertThat(player.charged(other)).containsExactly("north 200");
+        assertThat(bids.refresh(Progress.NONE)).extracting(OwnBid::describe).containsExactly("won");
+        assertThatThrownBy(() -> idle.place(List.of(wish("south", 200, 500)), false, Progress.NONE))
+                .hasMessageContaining("closed");
+    }
+
+    @Test
+    void itCallsNoBidAcknowledgedAfterACancellation() {
+        place("north", 200, 500);
+        venue.ok("exchange", "cancel", player.auction().id(), "--reason", "Storm");
+        assertThat(replace("north", 200).rows()).noneMatch(row -> row.verdict() == Verdict.DONE);
+        assertThat(bids.refresh(Progress.NONE)).noneMatch(bid -> bid.state() == OwnBid.State.ACKNOWLEDGED);
+        assertThatThrownBy(() -> place("south", 200, 500)).hasMessageContaining("cancelled: Storm");
+    }
+
+    @Test
+    void itDoesNotDoubleABidThatWasPlacedSinceItLooked() {
+        Request request = new Request.Place(List.of(wish("north", 200, 500), wish("south", 200, 500)));
+        Plan preview = bids.plan(request, Consent.NONE);
+        elsewhere("bid place north 200");
+        elsewhere("bid place south 150");
+        assertThatThrownBy(() -> bids.send(request, Consent.to(preview), Progress.NONE))
+                .isInstanceOfSatisfying(
+                        NothingSent.class,
+                        e -> assertThat(e.slips()).extracting(Slip::kind).containsExactly(Slip.Kind.FURTHER));
+        assertThat(place("north", 200, 500).repeats()).isOne();
+        assertThat(player.charged(other)).containsExactly("north 200", "south 150");
+    }
+
+    @Test
+    void aBidThatItStoresInAnOutageDoublesNone() {
+        assertThat(bids.refresh(Progress.NONE)).isEmpty();
+        elsewhere("bid place north 200");
+        Outcome stored = player.during(Set.of(Fault.OUTAGE), () -> place("north", 200, 500));
+        assertThat(stored.rows()).extracting(Outcome.Row::verdict).containsExactly(Verdict.UNCONFIRMED);
+        bids.resend(Progress.NONE);
+        assertThat(bids.hasUnfinished()).isFalse();
+        assertThat(player.charged(other)).containsExactly("north 200");
+    }
+
+    @Test
+    void itsChangeInAnOutageOverridesAnEarlierOneThatItNeverSaw() {
+        place("north", 100, 500);
+        elsewhere("bid replace north 190");
+        player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
+        bids.resend(Progress.NONE);
+        assertThat(player.charged(other)).containsExactly("north 50");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a read it cannot know of the withdrawal, and its instruction is the later one",
+            withExceptions = History.WrongCharge.class)
+    void itsReplacementInAnOutageRevivesNoWithdrawnBid() {
+        place("north", 100, 500);
+        elsewhere("bid withdraw north");
+        player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
+        bids.resend(Progress.NONE);
+        if (!player.charged(other).isEmpty()) {
+            throw new History.WrongCharge(player.story());
+        }
+    }
+
+    @Test
+    void aPreviewedWithdrawalTakesOutABidThatWasRepricedSince() {
+        place("north", 100, 500);
+        Plan preview = bids.plan(new Request.Withdraw(List.of(BidName.of("north"))), Consent.NONE);
+        elsewhere("bid replace north 120");
+        bids.withdraw(preview.steps().stream().map(Plan.Step::name).toList(), Progress.NONE);
+        assertThat(player.charged(other)).isEmpty();
+    }
+
+    @Test
+    void aChangeThatWasHeldUpDoesNotOverrideOneThatWasGivenAfterIt() {
+        place("north", 100, 500);
+        place("south", 100, 500);
+        Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
+        assertThat(player.run(player.home, "bid replace north 90").exit()).isZero();
+        elsewhere("bid replace south 90");
+        for (String lot : List.of("north", "south")) {
+            assertThat(heldUp.replace(List.of(repricing(lot, 190)), Consent.NONE, Progress.NONE)
+                            .rows())
+                    .extracting(Outcome.Row::verdict)
+                    .containsExactly(Verdict.OVERRIDDEN);
+        }
+        assertThat(player.charged(other)).containsExactly("north 90", "south 90");
+    }
+
+    @Test
+    void itCountsWhatAnotherMachineHasJustPutDownInAnotherAuctionAndSpendsACreditAtOnce() {
+        String side = player.listSide();
+        place("north", 200, 3_000);
+        elsewhere("bid place west 200 --deposit 6000 --auction " + side);
+        assertThatThrownBy(() -> place("south", 200, 3_000)).hasMessageContaining("1000.00 free");
+        venue.ok("exchange", "credit", venue.file("account,amount\nhydro,2000"), "--reference", "more");
+        place("south", 200, 3_000);
+        assertThat(player.charged(other)).containsExactly("north 200", "south 200", "west 200");
+    }
+
+    @Test
+    void threadsNeitherOverspendNorLeaveTwoAmountsStanding() {
+        List<Boolean> placed = together(30, i -> {
+            Wish wish = Wish.of("north", euros(20), Optional.empty(), "r" + i);
+            try {
+                return bids.place(List.of(wish), Consent.of(Slip.Kind.FURTHER), Progress.NONE)
+                                .repeats()
+                        == 0;
+            } catch (NothingSent e) {
+                assertThat(e).hasMessageContaining("0.00 free");
+                return false;
+            }
+        });
+        assertThat(placed).filteredOn(Boolean::booleanValue).hasSize(20);
+        List<OwnBid> standing = bids.refresh(Progress.NONE);
+        assertThat(together(200, i -> replace(standing.get(i % 20).reference(), 100 + i)))
+                .flatMap(Outcome::rows)
+                .extracting(Outcome.Row::verdict)
+                .isSubsetOf(Verdict.DONE, Verdict.OVERRIDDEN);
+        List<String> told = bids.refresh(Progress.NONE).stream()
+                .map(bid -> "north " + bid.amount().orElseThrow().cents() / 100)
+                .toList();
+        assertThat(told).hasSize(20).doesNotContain("north 20");
+        assertThat(player.charged(other))
+                .map(bid -> bid.replace(" lost", ""))
+                .containsExactlyInAnyOrderElementsOf(told);
+    }
+
+    @Test
+    void commandsThatSendOneFileFromOneFolderAtOncePlaceEachRowOnce() throws IOException {
+        String twins = venue.file("lot,amount\nnorth,20\nnorth,20\nnorth,30\n").toString();
+        together(3, _ -> venue.ok("bid", "send", twins, "--account", player.home));
+        assertThat(player.charged(player.bareKey(player.home)))
+                .containsExactlyInAnyOrder("north 30", "north 20 lost", "north 20 lost");
+    }
+
+    private Bids bidsGiven(InstantSource given) {
+        return new Trader(venue.newClient(), AccountFolder.open(player.home), given).bids(player.auction());
+    }
+
+    private void elsewhere(String command) {
+        assertThat(player.run(other, command).exit()).as(player::story).isZero();
+    }
+
+    private Outcome place(String lot, int amount, int deposit) {
+        return bids.place(List.of(wish(lot, amount, deposit)), Consent.NONE, Progress.NONE);
+    }
+
+    private Outcome replace(String bid, int amount) {
+        return bids.replace(List.of(repricing(bid, amount)), Consent.NONE, Progress.NONE);
+    }
+
+    private static Repricing repricing(String bid, int amount) {
+        return new Repricing(BidName.of(bid), euros(amount), Optional.empty());
+    }
+
+    private static Wish wish(String lot, int amount, int deposit) {
+        return Wish.of(lot, euros(amount), Optional.of(euros(deposit)), "");
+    }
+
+    private static Money euros(int amount) {
+        return new Money(100L * amount);
+    }
+
+    private static <T> List<T> together(int threads, IntFunction<T> work) {
+        return Futures.join(Futures.all(IntStream.range(0, threads)
+                .mapToObj(i -> CompletableFuture.supplyAsync(() -> work.apply(i), Thread::startVirtualThread))
+                .toList()));
+    }
+}

@@ -1,0 +1,89 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import gavel.cli.Market.Ran;
+import gavel.client.Client;
+import gavel.client.Network;
+import gavel.protocol.file.Json;
+import gavel.rehearsal.cluster.EmbeddedCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster for one history or one life, so that it can have the clocks and the weather to itself. */
+final class Venue implements AutoCloseable {
+    final Weather weather = new Weather();
+
+    private final Path folder;
+    private final EmbeddedCluster cluster;
+    private final Network network;
+    private final Client client;
+
+    Venue(Path folder) throws Exception {
+        this.folder = folder;
+        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3, weather::clock, weather, weather::lets);
+        network = new Network(cluster.folder().cluster());
+        client = network.client();
+    }
+
+    Client client() {
+        return client;
+    }
+
+    Client newClient() {
+        return network.client();
+    }
+
+    Path path(String name) {
+        return folder.resolve(name);
+    }
+
+    /** Returns the new account's folder. */
+    Path enrol(String account, int euros) {
+        Path home = path(account);
+        ok("exchange", "enrol", file(ok("account", "create", account, "--dir", home)));
+        ok("exchange", "credit", file("account,amount\n" + account + "," + euros), "--reference", account);
+        return home;
+    }
+
+    /** Does nothing if the validators' clocks have passed it. */
+    void advanceTo(Instant time) {
+        if (weather.now().isBefore(time)) {
+            weather.advanceClocks(Instant.now().until(time));
+        }
+    }
+
+    Path file(String content) {
+        try {
+            return Files.writeString(Files.createTempFile(folder, "file", ".csv"), content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Ran run(Map<String, Object> defaults, List<String> words) {
+        return Market.gavel(cluster, defaults, words);
+    }
+
+    String ok(Object... words) {
+        Ran ran = run(Map.of(), List.of(words).stream().map(Object::toString).toList());
+        assertThat(ran.exit()).as("%s: %s", List.of(words), ran).isZero();
+        return ran.out();
+    }
+
+    static JsonNode json(String text) {
+        return Json.decode(JsonNode.class, text);
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        cluster.close();
+    }
+}
