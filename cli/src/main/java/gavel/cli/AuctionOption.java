@@ -2,7 +2,8 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.former.Trader;
+import gavel.client.ClusterException;
+import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import java.util.ArrayList;
@@ -28,14 +29,9 @@ public final class AuctionOption {
 
     private @Nullable List<AuctionInfo> listed;
 
-    /** The name or id as it was given. */
-    public Optional<String> word() {
-        return Optional.ofNullable(name);
-    }
-
     /** The open one. */
     public AuctionInfo open(Client client) {
-        return name != null ? named(client, name) : onlyOpen(all(client));
+        return name != null ? named(client, name) : onlyOpen(client);
     }
 
     /**
@@ -44,6 +40,7 @@ public final class AuctionOption {
      * auction of the same name is the same one, postponed.
      */
     public AuctionInfo meant(Client client, Trader trader) {
+        recall(trader);
         AuctionInfo auction = open(client);
         if (auction.hasEnded()) {
             ClusterAction.handedOver(client).ifPresent(warning -> {
@@ -53,37 +50,27 @@ public final class AuctionOption {
         if (!isOpen(auction) || auction.id().toString().equals(name)) {
             return auction;
         }
-        List<AuctionInfo> others = all(client).stream()
+        List<AuctionInfo> others = all(client).reversed().stream()
                 .filter(other -> !other.id().equals(auction.id()))
                 .filter(other ->
                         other.stage() != Stage.CANCELLED || !other.name().equals(auction.name()))
                 .toList();
-        Optional<AuctionInfo> namesake = others.reversed().stream()
+        Optional<AuctionInfo> namesake = others.stream()
                 .filter(other -> other.name().equals(auction.name()))
                 .findFirst();
-        Optional<AuctionInfo> earlier =
-                name == null ? others.reversed().stream().findFirst() : namesake;
+        Optional<String> earlier = (name == null ? others.stream().findFirst() : namesake)
+                .map(other -> other.name() + ", whose close was set for " + Words.time(other.closeNs()))
+                .or(() -> Optional.of("an auction before the handover")
+                        .filter(_ -> name == null && client.cluster().roster().epoch() > 1));
         if (earlier.isPresent()) {
             throw new Failure(
                     Exit.BAD_INPUT,
-                    ("nothing was sent: this command could be a repeat of one for %s, whose close was set for %s. "
-                                    + "For %s, which closes at %s, give --auction %s")
+                    "nothing was sent: this command could be a repeat of one for %s. For %s, which closes at %s, give --auction %s"
                             .formatted(
-                                    earlier.get().name(),
-                                    Words.time(earlier.get().closeNs()),
+                                    earlier.get(),
                                     auction.name(),
                                     Words.time(auction.closeNs()),
                                     namesake.isPresent() ? auction.id() : auction.name()));
-        }
-        if (client.cluster().roster().epoch() > 1
-                && (name == null
-                        || trader.hasBidElsewhere(name, all(client))
-                        || Futures.await(client.reader().isInheritedName(name)))) {
-            throw new Failure(
-                    Exit.BAD_INPUT,
-                    ("nothing was sent: this command could be a repeat of one for an auction before the handover. "
-                                    + "For %s, which closes at %s, give --auction %s")
-                            .formatted(auction.name(), Words.time(auction.closeNs()), auction.id()));
         }
         return auction;
     }
@@ -94,7 +81,25 @@ public final class AuctionOption {
             return named(client, name);
         }
         List<AuctionInfo> all = all(client);
-        return all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(all) : all.getLast();
+        return all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(client) : all.getLast();
+    }
+
+    /** The same for a trader, whose folder knows the auctions in an outage. */
+    public AuctionInfo current(Client client, Trader trader) {
+        recall(trader);
+        return current(client);
+    }
+
+    /** Takes the auctions from the cluster, or in an outage from the folder, so that a change can still be stored. */
+    private void recall(Trader trader) {
+        try {
+            listed = trader.auctions();
+        } catch (ClusterException e) {
+            listed = trader.knownAuctions();
+            if (e.isRefusal() || listed.isEmpty() || (name != null && among(listed, name).isEmpty())) {
+                throw e;
+            }
+        }
     }
 
     /** For waiting: one that is being opened, or else the open one, or else as for results. */
@@ -106,7 +111,7 @@ public final class AuctionOption {
         return all.stream()
                 .filter(auction -> hasClosed(auction) && !auction.hasEnded())
                 .findFirst()
-                .orElseGet(() -> all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(all) : latestDue(client));
+                .orElseGet(() -> all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(client) : latestDue(client));
     }
 
     /** For results. */
@@ -120,8 +125,16 @@ public final class AuctionOption {
         return auction;
     }
 
-    private static AuctionInfo named(Client client, String name) {
-        return Futures.await(client.reader().auction(name));
+    private AuctionInfo named(Client client, String word) {
+        return Optional.ofNullable(listed)
+                .flatMap(all -> among(all, word))
+                .orElseGet(() -> Futures.await(client.reader().auction(word)));
+    }
+
+    private static Optional<AuctionInfo> among(List<AuctionInfo> all, String word) {
+        return all.reversed().stream()
+                .filter(auction -> auction.name().equals(word) || auction.id().toString().equals(word))
+                .findFirst();
     }
 
     private List<AuctionInfo> all(Client client) {
@@ -129,20 +142,26 @@ public final class AuctionOption {
             listed = Futures.await(client.reader().auctions());
         }
         if (listed.isEmpty()) {
-            throw new Failure(Exit.FAILED, "no auction is listed");
+            throw none(client, "no auction is listed");
         }
         return listed;
     }
 
-    private static AuctionInfo onlyOpen(List<AuctionInfo> all) {
-        List<AuctionInfo> open = all.stream().filter(AuctionOption::isOpen).toList();
+    private static Failure none(Client client, String lack) {
+        return new Failure(
+                Exit.FAILED,
+                lack + ClusterAction.handedOver(client).map(why -> ". " + why).orElse(""));
+    }
+
+    private AuctionInfo onlyOpen(Client client) {
+        List<AuctionInfo> open = all(client).stream().filter(AuctionOption::isOpen).toList();
         if (open.size() > 1) {
             throw new Failure(
                     Exit.BAD_INPUT,
                     open.stream().map(AuctionInfo::name).collect(Collectors.joining(", "))
                             + " are open: choose one with --auction");
         }
-        return open.stream().findFirst().orElseThrow(() -> new Failure(Exit.FAILED, "no auction is open"));
+        return open.stream().findFirst().orElseThrow(() -> none(client, "no auction is open"));
     }
 
     private AuctionInfo latestDue(Client client) {

@@ -7,14 +7,15 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.former.AccountFolder;
-import gavel.client.former.Trader;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Trader;
 import gavel.client.sheet.Report;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.file.KeyFile;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.wire.Digest;
@@ -62,12 +63,21 @@ public final class AccountCommand {
         @Option(names = "--dir", paramLabel = "FOLDER", description = "Where to keep it. Default: NAME.")
         private @Nullable Path dir;
 
+        @Option(
+                names = "--from-key",
+                paramLabel = "FILE",
+                description = "A key file from the account's folder on another machine, in place of a new key.")
+        private @Nullable Path key;
+
         @Override
         protected Exit run() {
             Names.check("account", name);
-            PublicKey made = new PublicKey(AccountFolder.create(dir == null ? Path.of(name) : dir, name));
+            Path path = dir == null ? Path.of(name) : dir;
+            PublicKey made = new PublicKey(
+                    key == null ? AccountFolder.create(path, name) : AccountFolder.create(path, name, KeyFile.read(key)));
             print(made, out -> out.println(made.asRow()));
-            note("Send the exchange that public key. Keep %s secret, and back it up.".formatted(made.folder()));
+            note((key == null ? "Send the exchange that public key. " : "")
+                    + "Keep %s secret, and back it up.".formatted(made.folder()));
             return Exit.OK;
         }
     }
@@ -75,7 +85,7 @@ public final class AccountCommand {
     @Command(
             name = "new-key",
             description =
-                    "Make a further key, for the exchange to change to. The old one stays, for auctions already listed.",
+                    "Make a further key, for the exchange to change to. The old one stays, to read and change its bids.",
             footer = "  gavel account new-key --account hydro")
     static final class NewKey extends Action {
         @Mixin
@@ -105,7 +115,7 @@ public final class AccountCommand {
                 funds.handedOverTo()
                         .ifPresent(heir -> out.println("This cluster has handed over to cluster " + heir
                                 + ", so these figures are old. Ask the exchange for the new cluster file."));
-                out.println(balance.account() + (balance.suspended() ? " (suspended from later auctions)" : ""));
+                out.println(balance.account() + (balance.suspended() ? " (suspended)" : ""));
                 String line = "  %-18s %18s%n";
                 out.printf(line, "free", balance.free());
                 out.printf(line, "held as deposits", balance.held());

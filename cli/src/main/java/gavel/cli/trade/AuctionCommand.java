@@ -215,17 +215,15 @@ public final class AuctionCommand {
                     report,
                     rows,
                     "%s of %s: %s.".formatted(lot, auction.name(), Words.count(rows.size(), "row")));
-            proved.result().winner().ifPresent(winner -> noteComebacks(winner, rows));
+            proved.result().winner().ifPresent(winner -> noteKeptRank(winner, rows));
             return Exit.OK;
         }
 
-        /** A row keeps its first stamp, so the table alone would show that such a bid should have won. */
-        private void noteComebacks(Offer winner, List<RevealedRow> rows) {
+        /** Each entry's row has its own stamp, so the table alone would show that an earlier equal bid should have won. */
+        private void noteKeptRank(Offer winner, List<RevealedRow> rows) {
             rows.stream()
-                    .filter(row -> row.status() == Status.LOST
-                            && row.amount().equals(Optional.of(winner.amount()))
-                            && row.rank().compareTo(winner.rank()) < 0)
-                    .forEach(row -> note("%s's equal bid was changed, and ranks from when it came back: after %s."
+                    .filter(row -> row.slot().equals(winner.slot()) && !row.rank().equals(winner.rank()))
+                    .forEach(row -> note("%s confirmed its price unchanged, so in a tie it ranks from %s."
                             .formatted(row.account(), Words.stamp(winner.rank().stampNs()))));
         }
     }

@@ -8,10 +8,12 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.ClusterException;
-import gavel.client.former.Bids;
-import gavel.client.former.OwnBid;
-import gavel.client.former.Trader;
-import gavel.client.former.UnknownBid;
+import gavel.client.trader.Bids;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Statement;
+import gavel.protocol.lane.Rank;
+import java.util.Comparator;
 import gavel.client.sheet.Report;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.AuctionInfo;
@@ -46,71 +48,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class BidCommand {
     static final String WHICH = "The bid's reference, its lot, or the first 6 or more digits of its slot.";
-
-    /** For people, to whom a bid that counts and has a change in doubt must not look like one that never arrived. */
-    static String inWords(OwnBid bid) {
-        if (bid.pending().isPresent()) {
-            return (bid.rank().isPresent() ? "acknowledged" : "unconfirmed")
-                    + (bid.pending().get() == OwnBid.Change.WITHDRAWAL ? ", withdrawal" : ", replacement")
-                    + " pending"
-                    + bid.describeObjection();
-        }
-        return bid.describe() + changeRefusal(bid);
-    }
-
-    private static String changeRefusal(OwnBid bid) {
-        return bid.changeRefusal()
-                .map(reason -> ", change refused: " + reason.explanation())
-                .orElse("");
-    }
-
-    /** Such as "3 bids: 2 acknowledged, 1 withdrawn". */
-    static String tally(List<OwnBid> bids) {
-        Map<String, Long> counts =
-                bids.stream().collect(Collectors.groupingBy(BidCommand::inWords, TreeMap::new, Collectors.counting()));
-        return Words.count(bids.size(), "bid")
-                + (bids.isEmpty() ? "" : ": ")
-                + counts.entrySet().stream()
-                        .map(count -> count.getValue() + " " + count.getKey())
-                        .collect(Collectors.joining(", "));
-    }
-
-    static String line(OwnBid bid) {
-        return "%s on %s, deposit %s: %s%s%s%nslot %s"
-                .formatted(
-                        bid.amount(),
-                        bid.lot(),
-                        bid.deposit(),
-                        bid.describe(),
-                        bid.rank()
-                                .filter(_ -> bid.state() == OwnBid.State.ACKNOWLEDGED)
-                                .map(rank -> " at " + Words.stamp(rank.stampNs()))
-                                .orElse(""),
-                        changeRefusal(bid),
-                        bid.slot());
-    }
-
-    static String line(UnknownBid bid) {
-        return "a bid on %s, deposit %s: %s, slot %s".formatted(bid.lot(), bid.deposit(), bid.describe(), bid.slot());
-    }
-
-    /** Names the account's bids that the folder did not seal, if there are any. */
-    static Optional<String> lacking(Bids bids) {
-        List<UnknownBid> unknown = bids.unknownBids();
-        String heading =
-                "This folder is an old copy. It lacks %s of the account:".formatted(Words.count(unknown.size(), "bid"));
-        return Optional.of(unknown)
-                .filter(all -> !all.isEmpty())
-                .map(all ->
-                        all.stream().map(BidCommand::line).collect(Collectors.joining("\n  ", heading + "\n  ", "")));
-    }
-
-    static Exit exit(List<OwnBid> bids) {
-        if (bids.stream().anyMatch(bid -> bid.state() == OwnBid.State.UNCONFIRMED)) {
-            return Exit.UNAVAILABLE;
-        }
-        return bids.stream().anyMatch(bid -> bid.state() == OwnBid.State.REFUSED) ? Exit.FAILED : Exit.OK;
-    }
+    static final String COLUMNS = "Columns lot and amount, and optionally deposit, reference and line.";
 
     @Command(
             name = "preview",
@@ -118,7 +56,7 @@ public final class BidCommand {
                     "Print a CSV or xlsx file of bids as it is understood. It needs no cluster, and sends nothing.",
             footer = "  gavel bid preview bids.xlsx --csv")
     static final class Preview extends Action {
-        @Parameters(paramLabel = "FILE", description = "Columns lot and amount, and optionally deposit and reference.")
+        @Parameters(paramLabel = "FILE", description = COLUMNS)
         private Path file;
 
         @Mixin
@@ -132,6 +70,9 @@ public final class BidCommand {
                     .column("amount", Wish::amount)
                     .column("deposit", Wish::deposit)
                     .column("reference", Wish::reference);
+            if (wishes.stream().anyMatch(wish -> !wish.line().isEmpty())) {
+                report.column("line", Wish::line);
+            }
             table.print(
                     this,
                     wishes,
@@ -148,7 +89,7 @@ public final class BidCommand {
     @Command(
             name = "list",
             description =
-                    "List the account's bids with their receipts' stamps and, after the close, what became of each.",
+                    "List the account's bids, from whichever machine, and after the close what became of each.",
             footer = "  gavel bid list --account hydro")
     static final class Own extends TraderAction {
         @Mixin
@@ -159,45 +100,34 @@ public final class BidCommand {
 
         @Override
         protected Exit run(Client client, Trader trader) {
-            AuctionInfo auction = which.current(client);
-            Bids own = trader.bids(auction);
-            List<OwnBid> bids;
-            Exit exit = Exit.OK;
+            Statement statement;
             try (LazyBar bar = new LazyBar(total -> progress("Asking after bids", total))) {
-                bids = own.refresh(bar);
-            } catch (ClusterException e) {
-                // The folder still knows the bids, but a script must not take their states for final.
-                note("These states are as last stored, and may be out of date: " + e.getMessage() + ".");
-                bids = own.stored();
-                exit = e.isRefusal() ? Exit.FAILED : Exit.UNAVAILABLE;
-            } catch (UncheckedIOException e) {
-                bids = own.stored();
-                note("These states are as last stored, and may be out of date: the news could not be stored (%s)."
-                        .formatted(Errors.explain(e).getMessage()));
-                exit = Exit.UNAVAILABLE;
+                statement = trader.bids(which.current(client, trader)).statement(bar);
             }
-            String cancelled = auction.reason()
-                    .map(reason -> " It was cancelled (" + reason + "), so none counts and every deposit is free.")
-                    .orElse("");
-            String summary = "In " + auction.name() + ", " + tally(bids) + "." + cancelled;
-            // A program would not read the note about the bids that the folder lacks.
-            List<UnknownBid> unknown = own.unknownBids();
-            List<BidRow> rows = Stream.concat(
-                            bids.stream().map(bid -> BidRow.of(bid, table)),
-                            unknown.stream().filter(_ -> !table.isText()).map(BidRow::of))
+            AuctionInfo auction = statement.auction();
+            List<OwnBid> bids = Stream.concat(statement.earlier().stream(), statement.bids().stream())
+                    .sorted(Comparator.comparing(
+                            bid -> bid.rank().orElse(null), Comparator.nullsLast(Comparator.<Rank>naturalOrder())))
                     .toList();
-            Report<BidRow> report = BidRow.report(table);
+            Report<OwnBid> report = BidRow.report(table);
             table.print(
                     this,
-                    Stream.concat(bids.stream(), unknown.stream()).toList(),
+                    BidRow.of(bids),
                     table.isText() ? report : report.exportOf(auction.id()),
-                    rows,
-                    summary);
-            lacking(own).ifPresent(this::note);
+                    bids,
+                    "In " + auction.name() + ", " + BidRow.tally(bids) + "."
+                            + auction.reason()
+                                    .map(why -> " It was cancelled (" + why + "), so none counts and every deposit is free.")
+                                    .orElse(""));
+            bids.stream().flatMap(bid -> bid.remark().stream()).distinct().forEach(this::note);
+            if (!statement.waiting().isEmpty() && !auction.hasEnded()) {
+                note("A bid that is waiting counts only once you give 'gavel bid again --auction %s'."
+                        .formatted(auction.name()));
+            }
             if (auction.hasEnded()) {
                 handedOver(client).ifPresent(this::note);
             }
-            return exit;
+            return tell(statement.caveats());
         }
     }
 
@@ -218,11 +148,15 @@ public final class BidCommand {
 
         @Override
         protected Exit run(Client client, Trader trader) {
-            Evidence receipt = trader.bids(which.current(client)).evidence(bid);
+            AuctionInfo auction = which.current(client, trader);
+            Bids.Proof proof = trader.bids(auction).evidence(bid);
+            Evidence receipt = proof.evidence();
             receipt.write(file);
             printExactly(
                     receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));
-            return Exit.OK;
+            proof.doubt().ifPresent(why -> note("Another machine may have changed the bid since: " + why + "."));
+            // Once the auction is archived, asking again would tell no more.
+            return proof.doubt().isEmpty() || auction.hasEnded() ? Exit.OK : Exit.UNAVAILABLE;
         }
     }
 }

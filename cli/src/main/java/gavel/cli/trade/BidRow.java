@@ -2,45 +2,130 @@ package gavel.cli.trade;
 
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
-import gavel.client.former.OwnBid;
-import gavel.client.former.UnknownBid;
 import gavel.client.sheet.Report;
+import gavel.client.trader.OwnBid;
 import gavel.protocol.Money;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Line;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/**
- * A bid in a table.
- *
- * @param amount empty if only another copy of the folder has it
- */
+/** A bid as the commands print it. Scripts read these fields in JSON, so they keep their names whatever the library's are. */
 record BidRow(
+        Digest slot,
         String lot,
+        String line,
         Optional<Money> amount,
         Money deposit,
         String reference,
-        String state,
+        OwnBid.State state,
         Optional<Rank> rank,
-        Digest slot) {
-    static Report<BidRow> report(TableOptions table) {
-        return new Report<BidRow>()
-                .column("lot", BidRow::lot)
-                .column("amount", BidRow::amount)
-                .column("deposit", BidRow::deposit)
-                .column("reference", BidRow::reference)
-                .column("state", BidRow::state)
-                .column("stamp", row -> row.rank().map(rank -> Words.stamp(rank.stampNs())))
-                .column("slot", row -> table.slot(row.slot()));
+        Optional<Reason> refusal,
+        Optional<Status> status,
+        Optional<Pending> pending,
+        Optional<Reason> changeRefusal,
+        Optional<Reason> objection,
+        Optional<String> remark) {
+    enum Pending {
+        REPLACEMENT,
+        WITHDRAWAL
     }
 
-    static BidRow of(OwnBid bid, TableOptions table) {
-        String state = table.isText() ? BidCommand.inWords(bid) : bid.describe();
+    static BidRow of(OwnBid bid) {
+        boolean refused = bid.state() == OwnBid.State.REFUSED;
+        Optional<OwnBid.Change> pending = pending(bid);
         return new BidRow(
-                bid.lot(), Optional.of(bid.amount()), bid.deposit(), bid.reference(), state, bid.rank(), bid.slot());
+                bid.slot(),
+                bid.lot(),
+                bid.line(),
+                bid.amount(),
+                bid.deposit(),
+                bid.reference(),
+                bid.state(),
+                bid.rank(),
+                bid.reason().filter(_ -> refused),
+                bid.status(),
+                pending.map(change -> change.withdrawal() ? Pending.WITHDRAWAL : Pending.REPLACEMENT),
+                changeRefusal(bid),
+                bid.reason().filter(_ -> !refused).or(() -> pending.flatMap(OwnBid.Change::reason)),
+                bid.remark());
     }
 
-    static BidRow of(UnknownBid bid) {
-        return new BidRow(bid.lot(), Optional.empty(), bid.deposit(), "", bid.describe(), Optional.empty(), bid.slot());
+    static List<BidRow> of(List<OwnBid> bids) {
+        return bids.stream().map(BidRow::of).toList();
+    }
+
+    static Report<OwnBid> report(TableOptions table) {
+        return new Report<OwnBid>()
+                .column("lot", OwnBid::lot)
+                .column("amount", OwnBid::amount)
+                .column("deposit", OwnBid::deposit)
+                .column("reference", OwnBid::reference)
+                .column("state", bid -> table.isText() ? inWords(bid) : bid.describe())
+                .column("stamp", bid -> bid.rank().map(rank -> Words.stamp(rank.stampNs())))
+                .column("slot", bid -> table.slot(bid.slot()))
+                .column("line", bid -> table.isText() ? shortLine(bid.line()) : bid.line());
+    }
+
+    /** For people, to whom a bid that counts and has a change in doubt must not look like one that never arrived. */
+    static String inWords(OwnBid bid) {
+        return pending(bid)
+                .map(change -> (bid.rank().isPresent() ? "acknowledged" : "unconfirmed")
+                        + (change.withdrawal() ? ", withdrawal pending" : ", replacement pending")
+                        + explained(", not taken so far: ", change.reason()))
+                .orElseGet(() -> bid.describe() + explained(", change refused: ", changeRefusal(bid)));
+    }
+
+    /** Such as "3 bids: 2 acknowledged, 1 withdrawn". */
+    static String tally(List<OwnBid> bids) {
+        Map<String, Long> counts =
+                bids.stream().collect(Collectors.groupingBy(BidRow::inWords, TreeMap::new, Collectors.counting()));
+        return Words.count(bids.size(), "bid")
+                + (bids.isEmpty() ? "" : ": ")
+                + counts.entrySet().stream()
+                        .map(count -> count.getValue() + " " + count.getKey())
+                        .collect(Collectors.joining(", "));
+    }
+
+    /** One bid by itself. */
+    static String sentence(OwnBid bid) {
+        return "%s, deposit %s: %s%s%nslot %s"
+                .formatted(
+                        named(bid.amount(), bid.lot()),
+                        bid.deposit(),
+                        inWords(bid),
+                        bid.rank()
+                                .filter(_ -> bid.state() == OwnBid.State.ACKNOWLEDGED
+                                        && bid.change().isEmpty())
+                                .map(rank -> " at " + Words.stamp(rank.stampNs()))
+                                .orElse(""),
+                        bid.slot());
+    }
+
+    static String named(Optional<Money> amount, String lot) {
+        return amount.map(Money::toString).orElse("a bid") + " on " + lot;
+    }
+
+    /** A line that the library chose is 32 digits, which would crowd a terminal. The slot names such a bid. */
+    private static String shortLine(String line) {
+        return Line.parse(line).number().isPresent() ? line : "other";
+    }
+
+    private static Optional<OwnBid.Change> pending(OwnBid bid) {
+        return bid.change().filter(change -> !change.failed());
+    }
+
+    private static Optional<Reason> changeRefusal(OwnBid bid) {
+        return bid.change().filter(OwnBid.Change::failed).flatMap(OwnBid.Change::reason);
+    }
+
+    private static String explained(String lead, Optional<Reason> reason) {
+        return reason.map(why -> lead + why.explanation()).orElse("");
     }
 }

@@ -1,32 +1,22 @@
 package gavel.cli.trade;
 
-import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
-import gavel.client.ClusterException;
-import gavel.client.former.BidName;
-import gavel.client.former.Bids;
-import gavel.client.former.Offline;
-import gavel.client.former.OwnBid;
-import gavel.client.former.Repricing;
-import gavel.client.former.Trader;
-import gavel.client.former.UnknownBid;
-import gavel.client.sheet.Mistakes;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Consent;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
+import gavel.client.trader.Trader;
 import gavel.protocol.Money;
-import gavel.protocol.api.AuctionInfo;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,112 +24,86 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that change one bid, or those in a file. */
-abstract class Changing extends TraderAction {
-    private static final String NOT_STORED =
-            "nothing was stored or sent, so the bids are as they were, also after a postponement";
-
-    /** A change whose words and file have been read. */
-    interface Instruction extends BiFunction<AuctionInfo, Bids, Exit> {}
-
+abstract class Changing extends Sending {
     @Parameters(index = "0", arity = "0..1", paramLabel = "BID", description = BidCommand.WHICH)
-    @Nullable
-    String named;
+    private @Nullable String named;
+
+    @Option(names = "--line", paramLabel = "NUMBER", description = "The bid's line, with its lot as BID.")
+    private @Nullable String line;
 
     @Option(
             names = "--file",
             paramLabel = "FILE",
-            description = "In place of BID: a CSV or xlsx file that names each bid by lot, and by reference or slot "
-                    + "where a lot has several. If any row has a mistake, none is sent.")
-    @Nullable
-    Path namesFile;
-
-    @Mixin
-    AuctionOption which;
+            description = "In place of BID: a CSV or xlsx file that names each bid by lot, and by reference, line or "
+                    + "slot where a lot has several. If any row has a mistake, none is sent.")
+    private @Nullable Path file;
 
     @Mixin
     TableOptions table;
 
-    private final Instant typed = Instant.now();
+    abstract Request one(BidName bid);
 
-    /** A command that is held up must not override one that was typed after it. */
+    abstract Request many(Path file);
+
+    abstract void reportMany(Outcome outcome);
+
     @Override
-    final InstantSource given() {
-        return InstantSource.fixed(typed);
-    }
-
-    abstract Instruction one(String bid);
-
-    abstract Instruction many(Path file);
-
-    /** Does what the folder alone can, and says what that was. */
-    abstract String withoutCluster(Trader trader);
-
-    /** The state that each bid must be in for the command to have succeeded. */
-    abstract OwnBid.State goal();
-
-    final Exit exit(Stream<OwnBid.State> states) {
-        List<OwnBid.State> left = states.filter(state -> state != goal()).toList();
-        if (left.contains(OwnBid.State.UNCONFIRMED)) {
-            return Exit.UNAVAILABLE;
+    final Request request(Trader trader) {
+        if (named != null && file == null) {
+            return one(line == null ? BidName.of(named) : BidName.onLine(named, line));
         }
-        return left.isEmpty() ? Exit.OK : Exit.FAILED;
-    }
-
-    /** An unchanged amount is answered with its bid, which may stand though the instruction was refused. */
-    static OwnBid.State outcome(OwnBid answer) {
-        return answer.state() == OwnBid.State.ACKNOWLEDGED
-                        && answer.changeRefusal().isPresent()
-                ? OwnBid.State.REFUSED
-                : answer.state();
-    }
-
-    @Override
-    protected final Exit run(Client client, Trader trader) {
-        // A change's revision goes by the validators' time, and it waits only briefly for that.
-        var _ = client.clock().estimateNs();
-        Supplier<AuctionInfo> meant = meanwhile(which, client, trader);
-        Instruction instruction;
-        if (named != null && namesFile == null) {
-            instruction = one(named);
-        } else if (named == null && namesFile != null) {
-            trader.warmUp();
-            instruction = many(namesFile);
-        } else {
+        if (named != null || file == null) {
             throw new Failure(Exit.BAD_INPUT, "give either a BID or --file");
         }
-        AuctionInfo auction;
-        try {
-            auction = meant.get();
-        } catch (ClusterException e) {
-            if (e.isRefusal()) {
-                throw e;
-            }
-            throw new Failure(
-                    Exit.UNAVAILABLE,
-                    "%s. Give the command again: %s".formatted(withoutCluster(trader), e.getMessage()));
+        if (line != null) {
+            throw new Failure(Exit.BAD_INPUT, "with --file, give lines in its column line");
         }
-        Bids bids = trader.bids(auction);
-        Exit exit = instruction.apply(auction, bids);
-        BidCommand.lacking(bids).ifPresent(this::note);
-        if (exit == Exit.UNAVAILABLE) {
-            note("A change that is unconfirmed may or may not count. Give the same command again.");
-        }
-        return exit;
+        trader.warmUp();
+        return many(file);
     }
 
-    final Exit report(AuctionInfo auction, OwnBid changed) {
-        if (table.isText()) {
-            print(changed, out -> out.println(BidCommand.line(changed)));
+    @Override
+    final void report(Client client, Outcome outcome) {
+        if (file != null) {
+            reportMany(outcome);
+        } else if (outcome.bids().isEmpty()) {
+            Cleared cleared = new Cleared(outcome.rows().getFirst());
+            print(cleared, out -> out.println(cleared.sentence()));
+        } else if (table.isText()) {
+            printOne(outcome.bids().getFirst());
         } else {
-            printSent(auction, table, changed, List.of(changed), "");
+            printTable(outcome, table, BidRow.of(outcome.bids().getFirst()), "");
         }
-        return exit(Stream.of(outcome(changed)));
+    }
+
+    /** The withdrawal of a line that showed no bid. */
+    record Cleared(String lot, String line, OwnBid.State state) {
+        Cleared(Outcome.Row row) {
+            this(
+                    row.step().lot(),
+                    row.step().line(),
+                    switch (row.verdict()) {
+                        case DONE, PASSED_OVER -> OwnBid.State.WITHDRAWN;
+                        case UNCONFIRMED, WAITING -> OwnBid.State.UNCONFIRMED;
+                        case REFUSED, OVERRIDDEN, LEFT_OUT -> OwnBid.State.REFUSED;
+                    });
+        }
+
+        String sentence() {
+            return "%s shows no bid of yours on line %s. %s"
+                    .formatted(
+                            lot,
+                            line,
+                            state == OwnBid.State.WITHDRAWN
+                                    ? "The line is withdrawn, so one that is still on its way will not count."
+                                    : "The line's withdrawal is not confirmed.");
+        }
     }
 
     @Command(
             name = "replace",
             description = "Change a bid, or every bid in a file, in one step each. "
-                    + "The new one ranks as new, and if it is refused the old one stands.",
+                    + "A new amount ranks as new, and if it is refused the old one stands.",
             footer = {
                 "  gavel bid replace north-1 1300 --account hydro --auction 2027-03-01",
                 "  gavel bid replace --file prices.xlsx --account hydro --auction 2027-03-01"
@@ -156,42 +120,34 @@ abstract class Changing extends TraderAction {
         private @Nullable Money deposit;
 
         @Mixin
-        private Force force;
+        private Allowances allowances;
 
         @Override
-        OwnBid.State goal() {
-            return OwnBid.State.ACKNOWLEDGED;
-        }
-
-        /** An amount cannot be checked for slips without the listing. */
-        @Override
-        String withoutCluster(Trader trader) {
-            return NOT_STORED;
+        Consent consent() {
+            return allowances.consent();
         }
 
         @Override
-        Instruction one(String bid) {
-            Money to = Optional.ofNullable(amount)
-                    .orElseThrow(() -> new Failure(
-                            Exit.BAD_INPUT, "give the new AMOUNT after the BID, or name a file with --file"));
-            return (auction, bids) -> report(auction, bids.replace(bid, to, Optional.ofNullable(deposit), force.on));
+        Request one(BidName bid) {
+            if (amount == null) {
+                throw new Failure(Exit.BAD_INPUT, "give the new AMOUNT after the BID, or name a file with --file");
+            }
+            return new Request.Replace(List.of(new Repricing(bid, amount, Optional.ofNullable(deposit))));
         }
 
         @Override
-        Instruction many(Path file) {
+        Request many(Path file) {
             if (deposit != null) {
                 throw new Failure(Exit.BAD_INPUT, "with --file, give new deposits in its column deposit");
             }
-            List<Repricing> repricings = rows(Repricing.FILE, file);
-            return (auction, bids) -> {
-                List<OwnBid> replaced;
-                try (LazyBar bar = new LazyBar(total -> progress("Replacements", total))) {
-                    replaced = bids.replace(repricings, force.on, bar);
-                }
-                String summary = "In " + auction.name() + ", at the new amounts, " + BidCommand.tally(replaced) + ".";
-                printSent(auction, table, replaced, replaced, summary);
-                return exit(replaced.stream().map(Changing::outcome));
-            };
+            return new Request.Replace(rows(Repricing.FILE, file));
+        }
+
+        @Override
+        void reportMany(Outcome outcome) {
+            String summary =
+                    "In %s, at the new amounts, %s.".formatted(outcome.auction().name(), BidRow.tally(outcome.bids()));
+            printTable(outcome, table, BidRow.of(outcome.bids()), summary);
         }
     }
 
@@ -205,64 +161,32 @@ abstract class Changing extends TraderAction {
             })
     static final class Withdraw extends Changing {
         @Override
-        OwnBid.State goal() {
-            return OwnBid.State.WITHDRAWN;
+        Consent consent() {
+            return Consent.NONE;
         }
 
         @Override
-        String withoutCluster(Trader trader) {
-            try {
-                Offline auction = new Offline(trader, which.word());
-                auction.withdraw(
-                        namesFile != null
-                                ? rows(BidName.FILE, namesFile)
-                                : List.of(BidName.of(Objects.requireNonNull(named))));
-                return "the withdrawal is stored in the folder and was not sent, so the bids may still win";
-            } catch (IllegalArgumentException e) {
-                return NOT_STORED + " ("
-                        + (e instanceof Mistakes all ? all.all().getFirst() : e.getMessage()) + ")";
-            }
+        Request one(BidName bid) {
+            return new Request.Withdraw(List.of(bid));
         }
 
         @Override
-        Instruction one(String bid) {
-            return (auction, bids) -> {
-                Bids.Withdrawn either = bids.withdraw(BidName.of(bid));
-                if (either.unknown().isEmpty()) {
-                    return report(auction, either.bids().getFirst());
-                }
-                UnknownBid withdrawn = either.unknown().getFirst();
-                print(withdrawn, out -> out.println(BidCommand.line(withdrawn)));
-                return Exit.OK;
-            };
+        Request many(Path file) {
+            return new Request.Withdraw(rows(BidName.FILE, file));
         }
 
         @Override
-        Instruction many(Path file) {
-            return (auction, bids) -> {
-                List<BidName> names = rows(BidName.FILE, file);
-                Bids.Withdrawn withdrawn;
-                try (LazyBar bar = new LazyBar(total -> progress("Withdrawals", total))) {
-                    withdrawn = bids.withdraw(names, bar);
-                }
-                List<OwnBid.State> states = Stream.concat(
-                                withdrawn.bids().stream().map(OwnBid::state),
-                                withdrawn.unknown().stream().map(UnknownBid::state))
-                        .toList();
-                String refusal = withdrawn.bids().stream()
-                        .flatMap(bid -> bid.changeRefusal().stream())
-                        .findFirst()
-                        .map(reason -> " Refused: " + reason.explanation() + ".")
-                        .orElse("");
-                String summary = "In %s, %d of %s withdrawn.%s"
-                        .formatted(
-                                auction.name(),
-                                Collections.frequency(states, goal()),
-                                Words.count(names.size(), "bid"),
-                                refusal);
-                printSent(auction, table, withdrawn, withdrawn.bids(), summary);
-                return exit(states.stream());
-            };
+        void reportMany(Outcome outcome) {
+            List<Outcome.Row> rows = outcome.rows();
+            rows.stream().filter(row -> row.bid().isEmpty()).forEach(row -> note(new Cleared(row).sentence()));
+            String summary = "In %s, %d of %s withdrawn."
+                    .formatted(
+                            outcome.auction().name(),
+                            rows.stream()
+                                    .filter(row -> row.verdict() == Verdict.DONE)
+                                    .count(),
+                            Words.count(rows.size(), "bid"));
+            printTable(outcome, table, new Sent(outcome), summary);
         }
     }
 }

@@ -1,75 +1,46 @@
 package gavel.cli.trade;
 
-import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
-import gavel.client.former.Bids;
-import gavel.client.former.CarryOver;
-import gavel.client.former.Consent;
-import gavel.client.former.OwnBid;
-import gavel.client.former.Trader;
-import gavel.client.trader.Progress;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Consent;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Plan;
+import gavel.client.trader.Request;
+import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
-import gavel.protocol.api.AuctionInfo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
-import me.tongfei.progressbar.ProgressBar;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that place new bids. */
-abstract class Placing extends TraderAction {
+/** The commands that place bids. */
+abstract class Placing extends Sending {
     @Mixin
-    AuctionOption which;
+    private Allowances allowances;
 
-    @Mixin
-    Force force;
-
-    @Option(names = "--further", description = "Allow a new bid on a lot where you already have one. Both will stand.")
-    private boolean further;
-
+    @Override
     final Consent consent() {
-        return new Consent(force.on, further);
+        return allowances.consent();
     }
 
-    /** Places many bids. */
-    final Exit placeAll(Trader trader, AuctionInfo auction, List<Wish> wishes, TableOptions table) {
-        Bids.Placed placed;
-        try (ProgressBar bar = progress("Bids", wishes.size())) {
-            placed = trader.bids(auction)
-                    .place(
-                            wishes,
-                            consent(),
-                            (done, total) -> bar.maxHint(total).stepTo(done));
-        }
-        String repeats = placed.repeats() == 0
+    final void printAll(Outcome outcome, TableOptions table) {
+        String repeats = outcome.repeats() == 0
                 ? ""
-                : " " + placed.repeats() + " had been given before, and none was placed twice.";
-        String summary = "In " + auction.name() + ", " + BidCommand.tally(placed.bids()) + "." + repeats;
-        printSent(auction, table, placed, placed.bids(), summary);
-        return finish(trader.bids(auction), placed);
-    }
-
-    final Exit finish(Bids bids, Bids.Placed placed) {
-        BidCommand.lacking(bids).ifPresent(this::note);
-        Exit exit = BidCommand.exit(placed.bids());
-        if (placed.repeats() > 0 && placed.doubt().isPresent()) {
-            note("These states may be out of date: " + placed.doubt().get() + ".");
-            exit = Exit.UNAVAILABLE;
-        }
-        if (exit == Exit.UNAVAILABLE) {
-            note("An unconfirmed bid may or may not count. Give the same command again: it cannot place a bid twice.");
-        }
-        return exit;
+                : " " + outcome.repeats() + " had been given before, and none was placed twice.";
+        String summary = "In " + outcome.auction().name() + ", " + BidRow.tally(outcome.bids()) + "." + repeats;
+        printTable(outcome, table, new Sent(outcome), summary);
     }
 
     @Command(
@@ -89,29 +60,37 @@ abstract class Placing extends TraderAction {
                 description = "Validators see it. Default: the lot's listed deposit, or else the account's flat one.")
         private @Nullable Money deposit;
 
-        @Option(names = "--reference", paramLabel = "TEXT", description = "Your own note. It stays on this machine.")
+        @Option(names = "--reference", paramLabel = "TEXT", description = "Your own note. Its text stays on this machine.")
         private String reference = "";
 
+        @Option(
+                names = "--line",
+                paramLabel = "NUMBER",
+                description = "Your own number for it among your bids on the lot. Default: 1, unless it is a further bid.")
+        private String line = "";
+
         @Override
-        protected Exit run(Client client, Trader trader) {
-            Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference);
-            AuctionInfo auction = which.meant(client, trader);
-            Bids.Placed placed = trader.bids(auction).place(List.of(wish), consent(), Progress.NONE);
-            OwnBid bid = placed.bids().getFirst();
-            if (bid.state() == OwnBid.State.WITHDRAWN || bid.state() == OwnBid.State.REPLACED) {
-                BidCommand.lacking(trader.bids(auction)).ifPresent(this::note);
+        Request request(Trader trader) {
+            return new Request.Place(List.of(
+                    Wish.of(lot, amount, Optional.ofNullable(deposit), reference).onLine(line)));
+        }
+
+        @Override
+        void report(Client client, Outcome outcome) {
+            OwnBid bid = outcome.bids().getFirst();
+            if (outcome.rows().getFirst().verdict() == Verdict.PASSED_OVER) {
+                var _ = tell(outcome.caveats());
                 // Whoever places one bid wants it to stand, and would take exit code 0 to mean that it does.
                 throw new Failure(
                         Exit.BAD_INPUT,
                         "nothing was placed: this bid was given before and then " + bid.describe()
                                 + ". To place it afresh, give a new --reference");
             }
-            print(bid, out -> out.println(BidCommand.line(bid)));
-            if (placed.repeats() > 0) {
-                note(
-                        "This bid had been given before, and was not placed twice. For a second one, give --further and a new --reference.");
+            printOne(bid);
+            if (outcome.repeats() > 0) {
+                note("This bid had been given before, and was not placed twice. "
+                        + "For a second one, give --further and a new --reference.");
             }
-            return finish(trader.bids(auction), placed);
         }
     }
 
@@ -120,70 +99,71 @@ abstract class Placing extends TraderAction {
             description = "Place every bid in a CSV or xlsx file. If any row has a mistake, none is sent.",
             footer = "  gavel bid send bids.xlsx --account hydro --auction 2027-03-01")
     static final class File extends Placing {
-        @Parameters(paramLabel = "FILE", description = "Columns lot and amount, and optionally deposit and reference.")
+        @Parameters(paramLabel = "FILE", description = BidCommand.COLUMNS)
         private Path file;
 
         @Mixin
         private TableOptions table;
 
         @Override
-        protected Exit run(Client client, Trader trader) {
+        Request request(Trader trader) {
             trader.warmUp();
-            Supplier<AuctionInfo> meant = meanwhile(which, client, trader);
-            List<Wish> wishes = rows(Wish.FILE, file);
-            return placeAll(trader, meant.get(), wishes, table);
+            return new Request.Place(rows(Wish.FILE, file));
+        }
+
+        @Override
+        void report(Client client, Outcome outcome) {
+            printAll(outcome, table);
         }
     }
 
     @Command(
             name = "again",
-            description = "After a postponement, place the bids that stood in the cancelled auction in the new one.",
-            footer = "  gavel bid again --account hydro --auction 2027-03-01")
+            description = "Place the bids that wait after a postponement or a revoked key. It is safe from any machine.",
+            footer = "  gavel bid again --except north-1 --account hydro --auction 2027-03-01")
     static final class Again extends Placing {
         @Option(
-                names = "--from",
-                paramLabel = "NAME",
-                description =
-                        "The cancelled auction's name or id. Default: the latest with the new one's name and bids of yours.")
-        private @Nullable String from;
+                names = "--except",
+                paramLabel = "BID",
+                description = "Leave this bid waiting. To drop it for good, withdraw it. " + BidCommand.WHICH)
+        private List<String> except = List.of();
 
         @Mixin
         private TableOptions table;
 
         @Override
-        protected Exit run(Client client, Trader trader) {
-            AuctionInfo auction = which.meant(client, trader);
-            CarryOver carried = trader.bids(auction)
-                    .carryOver(Optional.ofNullable(from), consent())
-                    .orElseThrow(() -> new Failure(
-                            Exit.FAILED,
-                            (client.cluster().roster().epoch() > 1
-                                            ? "this cluster has no cancelled auction %s with bids of the account, and those from before the handover must be sent anew. "
-                                                    + "'gavel bid list' with the old cluster file shows what stood"
-                                            : "the account has no bids in a cancelled auction %s: name one with --from")
-                                    .formatted(from == null ? auction.name() : from)));
-            carried.leftOut().forEach(bid -> note(line(bid)));
-            boolean missed = carried.leftOut().stream().anyMatch(CarryOver.LeftOut::missed);
-            if (carried.wishes().isEmpty() && missed) {
-                throw new Failure(Exit.FAILED, "none of the bids that stood can be placed again");
-            }
-            note(("The old copies are never opened, but after their listed close they are safe from only %s "
-                            + "acting together, not %d. To change an amount, use 'gavel bid replace'.")
-                    .formatted(
-                            Words.count(client.cluster().overlap() - 1, "validator"),
-                            client.cluster().quorum() - 1));
-            Exit exit = placeAll(trader, auction, carried.wishes(), table);
-            return exit == Exit.OK && missed ? Exit.FAILED : exit;
+        Request request(Trader trader) {
+            return new Request.Again(except.stream().map(BidName::of).toList());
         }
 
-        private static String line(CarryOver.LeftOut bid) {
-            return "Not placed again: %s on %s%s: %s."
+        @Override
+        void report(Client client, Outcome outcome) {
+            List<Outcome.Row> placed = outcome.rows().stream()
+                    .filter(row -> row.verdict() != Verdict.LEFT_OUT)
+                    .toList();
+            outcome.rows().stream()
+                    .filter(row -> row.verdict() == Verdict.LEFT_OUT)
+                    .forEach(row -> note(leftOut(row.step())));
+            if (outcome.rows().stream().anyMatch(row -> row.step().action() == Plan.Action.CARRY)) {
+                note(("A cancelled listing's bids are never opened, but after its close they are safe from only %s "
+                                + "acting together, not %d. To change an amount, use 'gavel bid replace'.")
+                        .formatted(
+                                Words.count(client.cluster().overlap() - 1, "validator"),
+                                client.cluster().quorum() - 1));
+            }
+            printAll(new Outcome(outcome.auction(), placed, outcome.caveats()), table);
+        }
+
+        private String leftOut(Plan.Step step) {
+            return "Not placed again: %s%s: %s.%s"
                     .formatted(
-                            bid.amount().map(Money::toString).orElse("a bid"),
-                            bid.lot(),
-                            bid.reference().isEmpty() ? "" : " (" + bid.reference() + ")",
-                            bid.why()
-                                    + bid.remedy().map(remedy -> ". " + remedy).orElse(""));
+                            BidRow.named(step.amount(), step.lot()),
+                            step.reference().isEmpty() ? "" : " (" + step.reference() + ")",
+                            step.whyLeftOut().orElse("you left it out"),
+                            step.slips().stream()
+                                    .filter(slip -> !consent().covers(slip))
+                                    .map(slip -> " " + Allowances.remedy(slip) + ".")
+                                    .collect(Collectors.joining()));
         }
     }
 }

@@ -8,9 +8,9 @@ import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.former.AccountFolder;
-import gavel.client.former.OwnBid;
-import gavel.client.former.Trader;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Caveats;
+import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -23,8 +23,6 @@ import picocli.CommandLine.Option;
 
 /** A command that acts for one account. */
 public abstract class TraderAction extends ClusterAction {
-    private static final int MOST_SHOWN = 20;
-
     static final class FolderOption {
         @Option(
                 names = "--account",
@@ -49,38 +47,15 @@ public abstract class TraderAction extends ClusterAction {
         return InstantSource.system();
     }
 
-    /** Finds the auction and gets ready to bid in it, while the caller reads its file. The result throws if that failed. */
-    static Supplier<AuctionInfo> meanwhile(AuctionOption which, Client client, Trader trader) {
-        CompletableFuture<AuctionInfo> found = CompletableFuture.supplyAsync(
-                () -> {
-                    AuctionInfo auction = which.meant(client, trader);
-                    trader.bids(auction).getReady();
-                    return auction;
-                },
-                Thread::startVirtualThread);
-        return () -> Futures.join(found);
-    }
-
-    /** Prints what came of sending many entries. At a terminal, a long table shows only the bids that are not in order. */
-    final void printSent(AuctionInfo auction, TableOptions table, Object value, List<OwnBid> bids, String summary) {
-        List<BidRow> shown = bids.stream()
-                .filter(bid -> !table.isText()
-                        || bids.size() <= MOST_SHOWN
-                        || bid.state() == OwnBid.State.UNCONFIRMED
-                        || bid.rank().isEmpty()
-                        || bid.changeRefusal().isPresent())
-                .map(bid -> BidRow.of(bid, table))
-                .toList();
-        try {
-            table.print(this, value, BidRow.report(table), shown, summary);
-        } catch (UncheckedIOException e) {
-            // Its own exit code would say that nothing was sent.
-            note(summary);
-            throw new Failure(
-                    Exit.UNAVAILABLE,
-                    "the bids were sent, but the table could not be written: %s. Repeat it with --auction %s"
-                            .formatted(Errors.explain(e).getMessage(), auction.id()));
+    /** Passes on what the states of the bids do not say, and returns the exit code that it calls for. */
+    final Exit tell(Caveats caveats) {
+        caveats.notes().forEach(this::note);
+        caveats.alerts().forEach(this::note);
+        caveats.doubt().ifPresent(why -> note("These states are as last stored, and may be out of date: " + why + "."));
+        if (caveats.doubt().isPresent()) {
+            return Exit.UNAVAILABLE;
         }
+        return caveats.alerts().isEmpty() ? Exit.OK : Exit.FAILED;
     }
 
     @Override

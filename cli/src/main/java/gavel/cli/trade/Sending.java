@@ -1,0 +1,139 @@
+package gavel.cli.trade;
+
+import gavel.cli.AuctionOption;
+import gavel.cli.Errors;
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.cli.TableOptions;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.sheet.Mistakes;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
+import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Request;
+import gavel.client.trader.Slip;
+import gavel.client.trader.Trader;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
+
+/** A command that sends one request, and reports what came of it. */
+abstract class Sending extends TraderAction {
+    private static final int MOST_SHOWN = 20;
+
+    @Mixin
+    private AuctionOption which;
+
+    private final Instant typed = Instant.now();
+
+    /** What a script gets for a file of bids. */
+    record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
+        Sent(Outcome outcome) {
+            this(BidRow.of(outcome.bids()), outcome.repeats(), outcome.caveats().doubt());
+        }
+    }
+
+    /** Reads the command's words, and its file if it has one. */
+    abstract Request request(Trader trader);
+
+    abstract Consent consent();
+
+    /** Prints the result. It throws if that is a failure for this command alone. */
+    abstract void report(Client client, Outcome outcome);
+
+    /** A command that is held up must not override one that was typed after it. */
+    @Override
+    final InstantSource given() {
+        return InstantSource.fixed(typed);
+    }
+
+    @Override
+    protected final Exit run(Client client, Trader trader) {
+        // A large file takes about as long to read as the cluster does.
+        CompletableFuture<Bids> found = CompletableFuture.supplyAsync(
+                () -> {
+                    Bids bids = trader.bids(which.meant(client, trader));
+                    bids.getReady();
+                    return bids;
+                },
+                Thread::startVirtualThread);
+        Request request = request(trader);
+        Outcome outcome;
+        try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
+            outcome = Futures.join(found).send(request, consent(), bar);
+        } catch (NothingSent e) {
+            throw explained(e);
+        }
+        report(client, outcome);
+        return finish(outcome);
+    }
+
+    private static Failure explained(NothingSent refusal) {
+        List<String> faults = Stream.concat(
+                        refusal.mistakes().stream(),
+                        refusal.slips().stream().map(slip -> slip.message() + ". " + Allowances.remedy(slip)))
+                .toList();
+        boolean canPass = refusal.mistakes().isEmpty()
+                && refusal.slips().stream().allMatch(slip -> slip.kind() == Slip.Kind.UNREAD);
+        return new Failure(canPass ? Exit.UNAVAILABLE : Exit.BAD_INPUT, Mistakes.describe("nothing was sent", faults));
+    }
+
+    private Exit finish(Outcome outcome) {
+        List<Outcome.Row> amiss = outcome.rows().stream().filter(Sending::isAmiss).toList();
+        amiss.stream()
+                .filter(row -> row.verdict() != Verdict.LEFT_OUT)
+                .flatMap(row -> row.why().stream())
+                .distinct()
+                .limit(MOST_SHOWN)
+                .forEach(why -> note("Not done: " + why + "."));
+        Exit exit = tell(outcome.caveats());
+        if (amiss.stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
+            note("What is unconfirmed is stored in the folder, and may or may not count. "
+                    + "Give the same command again: it cannot place a bid twice.");
+            return Exit.UNAVAILABLE;
+        }
+        return exit == Exit.OK && !amiss.isEmpty() ? Exit.FAILED : exit;
+    }
+
+    private static boolean isAmiss(Outcome.Row row) {
+        return switch (row.verdict()) {
+            case DONE, PASSED_OVER -> false;
+            case UNCONFIRMED, REFUSED, OVERRIDDEN, WAITING -> true;
+            case LEFT_OUT -> row.step().whyLeftOut().isPresent();
+        };
+    }
+
+    final void printOne(OwnBid bid) {
+        print(BidRow.of(bid), out -> out.println(BidRow.sentence(bid)));
+    }
+
+    /** At a terminal, a long table shows only the bids that are not in order. */
+    final void printTable(Outcome outcome, TableOptions table, Object value, String summary) {
+        List<OwnBid> shown = outcome.rows().stream()
+                .filter(row -> row.verdict() != Verdict.LEFT_OUT)
+                .filter(row -> !table.isText() || outcome.rows().size() <= MOST_SHOWN || isAmiss(row))
+                .flatMap(row -> row.bid().stream())
+                .toList();
+        try {
+            table.print(this, value, BidRow.report(table), shown, summary);
+        } catch (UncheckedIOException e) {
+            // Its own exit code would say that nothing was sent.
+            note(summary);
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    "the bids were sent, but the table could not be written: %s. Repeat it with --auction %s"
+                            .formatted(
+                                    Errors.explain(e).getMessage(),
+                                    outcome.auction().id()));
+        }
+    }
+}
