@@ -126,9 +126,13 @@ public final class AuctionOption {
     }
 
     private AuctionInfo named(Client client, String word) {
-        return Optional.ofNullable(listed)
-                .flatMap(all -> among(all, word))
-                .orElseGet(() -> Futures.await(client.reader().auction(word)));
+        try {
+            return Optional.ofNullable(listed)
+                    .flatMap(all -> among(all, word))
+                    .orElseGet(() -> Futures.await(client.reader().auction(word)));
+        } catch (ClusterException e) {
+            throw e.isRefusal() ? none(client, String.valueOf(e.getMessage())) : e;
+        }
     }
 
     private static Optional<AuctionInfo> among(List<AuctionInfo> all, String word) {
@@ -147,10 +151,13 @@ public final class AuctionOption {
         return listed;
     }
 
+    /** The likeliest reason is a cluster file from the wrong side of a handover. */
     private static Failure none(Client client, String lack) {
-        return new Failure(
-                Exit.FAILED,
-                lack + ClusterAction.handedOver(client).map(why -> ". " + why).orElse(""));
+        Optional<String> why = ClusterAction.handedOver(client)
+                .or(() -> Optional.of("This cluster has yet to take over, so use the old cluster file.")
+                        .filter(_ -> client.cluster().roster().epoch() > 1
+                                && Futures.await(client.reader().awaitsInheritance())));
+        return new Failure(Exit.FAILED, lack + why.map(it -> ". " + it).orElse(""));
     }
 
     private AuctionInfo onlyOpen(Client client) {

@@ -180,7 +180,7 @@ record History(String title, List<String> steps) {
         }
 
         private void checkCharges(List<String> meant) {
-            List<String> charged = player.charged(player.home).stream().sorted().toList();
+            List<String> charged = player.charged().stream().sorted().toList();
             if (!charged.equals(meant.stream().sorted().toList())) {
                 throw new WrongCharge("%sThe trader meant %s, and the result has %s".formatted(player.story(), meant, charged));
             }

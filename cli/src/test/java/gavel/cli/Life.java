@@ -83,7 +83,7 @@ final class Life {
         again(pick(machines));
         player.deliver(Integer.MAX_VALUE);
         machines.forEach(player::resend);
-        List<String> charged = player.charged(safe);
+        List<String> charged = player.charged();
         LOTS.forEach(lot -> check(lot, charged));
     }
 

@@ -185,10 +185,8 @@ final class Player {
     /**
      * The account's bids that competed, by the published rows alone: "north 50" if it won, and otherwise with its status.
      * The ledger must have charged exactly those that won.
-     *
-     * @param folder one with the account's present key
      */
-    List<String> charged(Path folder) {
+    List<String> charged() {
         closeAll();
         List<RevealedRow> offers = auctions.stream()
                 .flatMap(this::rows)
@@ -198,12 +196,7 @@ final class Player {
                 .filter(row -> row.status() == Status.WON)
                 .mapToLong(row -> row.amount().orElseThrow().cents())
                 .sum();
-        assertThat(Venue.json(run(folder, "account show --json").out())
-                        .path("balance")
-                        .path("charged")
-                        .asText())
-                .as(this::story)
-                .isEqualTo(new Money(won).toString());
+        assertThat(venue.charged(name)).as(this::story).isEqualTo(new Money(won));
         return offers.stream()
                 .map(row -> row.lot() + " " + euros(row.amount().orElseThrow().toString())
                         + (row.status() == Status.WON ? "" : " " + row.status()))

@@ -66,7 +66,7 @@ class RunningProgramTest {
     void itLearnsOfTheSettlement() {
         place("north", 200, 500);
         Bids idle = bidsGiven(InstantSource.system());
-        assertThat(player.charged(other)).containsExactly("north 200");
+        assertThat(player.charged()).containsExactly("north 200");
         assertThat(bids.refresh(Progress.NONE)).extracting(OwnBid::describe).containsExactly("won");
         assertThatThrownBy(() -> idle.place(List.of(wish("south", 200, 500)), false, Progress.NONE))
                 .hasMessageContaining("closed");
@@ -92,7 +92,7 @@ class RunningProgramTest {
                         NothingSent.class,
                         e -> assertThat(e.slips()).extracting(Slip::kind).containsExactly(Slip.Kind.FURTHER));
         assertThat(place("north", 200, 500).repeats()).isOne();
-        assertThat(player.charged(other)).containsExactly("north 200", "south 150");
+        assertThat(player.charged()).containsExactly("north 200", "south 150");
     }
 
     @Test
@@ -103,7 +103,7 @@ class RunningProgramTest {
         assertThat(stored.rows()).extracting(Outcome.Row::verdict).containsExactly(Verdict.UNCONFIRMED);
         bids.resend(Progress.NONE);
         assertThat(bids.hasUnfinished()).isFalse();
-        assertThat(player.charged(other)).containsExactly("north 200");
+        assertThat(player.charged()).containsExactly("north 200");
     }
 
     @Test
@@ -112,7 +112,7 @@ class RunningProgramTest {
         elsewhere("bid replace north 190");
         player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
         bids.resend(Progress.NONE);
-        assertThat(player.charged(other)).containsExactly("north 50");
+        assertThat(player.charged()).containsExactly("north 50");
     }
 
     @Test
@@ -124,7 +124,7 @@ class RunningProgramTest {
         elsewhere("bid withdraw north");
         player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
         bids.resend(Progress.NONE);
-        if (!player.charged(other).isEmpty()) {
+        if (!player.charged().isEmpty()) {
             throw new History.WrongCharge(player.story());
         }
     }
@@ -135,7 +135,7 @@ class RunningProgramTest {
         Plan preview = bids.plan(new Request.Withdraw(List.of(BidName.of("north"))), Consent.NONE);
         elsewhere("bid replace north 120");
         bids.withdraw(preview.steps().stream().map(Plan.Step::name).toList(), Progress.NONE);
-        assertThat(player.charged(other)).isEmpty();
+        assertThat(player.charged()).isEmpty();
     }
 
     @Test
@@ -151,7 +151,7 @@ class RunningProgramTest {
                     .extracting(Outcome.Row::verdict)
                     .containsExactly(Verdict.OVERRIDDEN);
         }
-        assertThat(player.charged(other)).containsExactly("north 90", "south 90");
+        assertThat(player.charged()).containsExactly("north 90", "south 90");
     }
 
     @Test
@@ -162,7 +162,7 @@ class RunningProgramTest {
         assertThatThrownBy(() -> place("south", 200, 3_000)).hasMessageContaining("1000.00 free");
         venue.ok("exchange", "credit", venue.file("account,amount\nhydro,2000"), "--reference", "more");
         place("south", 200, 3_000);
-        assertThat(player.charged(other)).containsExactly("north 200", "south 200", "west 200");
+        assertThat(player.charged()).containsExactly("north 200", "south 200", "west 200");
     }
 
     @Test
@@ -188,16 +188,16 @@ class RunningProgramTest {
                 .map(bid -> "north " + bid.amount().orElseThrow().cents() / 100)
                 .toList();
         assertThat(told).hasSize(20).doesNotContain("north 20");
-        assertThat(player.charged(other))
+        assertThat(player.charged())
                 .map(bid -> bid.replace(" lost", ""))
                 .containsExactlyInAnyOrderElementsOf(told);
     }
 
     @Test
-    void commandsThatSendOneFileFromOneFolderAtOncePlaceEachRowOnce() throws IOException {
+    void commandsThatSendOneFileFromOneFolderAtOncePlaceEachRowOnce() {
         String twins = venue.file("lot,amount\nnorth,20\nnorth,20\nnorth,30\n").toString();
         together(3, _ -> venue.ok("bid", "send", twins, "--account", player.home));
-        assertThat(player.charged(player.bareKey(player.home)))
+        assertThat(player.charged())
                 .containsExactlyInAnyOrder("north 30", "north 20 lost", "north 20 lost");
     }
 

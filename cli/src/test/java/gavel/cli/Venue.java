@@ -15,6 +15,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import gavel.client.Futures;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
+import gavel.protocol.file.KeyFile;
 
 /** A cluster for one history or one life, so that it can have the clocks and the weather to itself. */
 final class Venue implements AutoCloseable {
@@ -50,6 +55,16 @@ final class Venue implements AutoCloseable {
         ok("exchange", "enrol", file(ok("account", "create", account, "--dir", home)));
         ok("exchange", "credit", file("account,amount\n" + account + "," + euros), "--reference", account);
         return home;
+    }
+
+    /** By the exchange's books. */
+    Money charged(String account) {
+        SigningKey exchange = KeyFile.read(cluster.folder().exchangeKeyFile());
+        return Futures.await(client.reader().balances(exchange, Optional.empty())).stream()
+                .filter(balance -> balance.account().equals(account))
+                .findFirst()
+                .orElseThrow()
+                .charged();
     }
 
     /** Does nothing if the validators' clocks have passed it. */

@@ -9,6 +9,11 @@ import gavel.node.net.SocketWatcher;
 import gavel.protocol.bid.Entries;
 import gavel.rehearsal.lies.ForwardingHost;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
+import gavel.client.Times;
+import gavel.protocol.api.EntryQuestion;
+import gavel.protocol.api.Replies;
+import gavel.protocol.ledger.AuctionKeys;
 import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -38,17 +43,24 @@ final class Weather implements SocketWatcher {
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
         /** They say of an auction's stage that they hear no quorum. */
-        STALE
+        STALE,
+        /** As many as may lie give a time a year ahead, list no true entry, and list those that were held. */
+        LIAR_AHEAD,
+        /** The same with a time a year behind. */
+        LIAR_BEHIND
     }
 
     /** An entry on its way to an auction. */
     record Held(Digest auction, Entries entry) {}
 
     private static final Pattern ENTRIES = Pattern.compile("/v1/auctions/(\\w+)/entries.*");
+    private static final Pattern READ = Pattern.compile("/v1/auctions/(\\w+)/account-entries.*");
+    private static final int LIAR = 1;
 
     private final Queue<Channel> connections = new ConcurrentLinkedQueue<>();
     private volatile Set<Fault> faults = Set.of();
     private volatile Runnable beforeEntries = () -> {};
+    private final Set<Held> everHeld = ConcurrentHashMap.newKeySet();
     private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch apart = new CountDownLatch(0);
     private volatile Duration ahead = Duration.ZERO;
@@ -61,7 +73,7 @@ final class Weather implements SocketWatcher {
         }
     }
 
-    boolean lets(Incoming request) {
+    boolean lets(int validator, Incoming request) {
         String address = request.address();
         Matcher entries = ENTRIES.matcher(address);
         if (entries.matches()) {
@@ -70,6 +82,12 @@ final class Weather implements SocketWatcher {
                 hold(Digest.fromHex(entries.group(1)), request);
                 return false;
             }
+        }
+        Matcher read = READ.matcher(address);
+        boolean early = faults.contains(Fault.LIAR_AHEAD);
+        if (validator == LIAR && read.matches() && (early || faults.contains(Fault.LIAR_BEHIND))) {
+            lie(Digest.fromHex(read.group(1)), now().plus(Duration.ofDays(early ? 365 : -365)), request);
+            return false;
         }
         if (faults.contains(Fault.STALE) && address.matches("/v1/auctions(/[^/]*)?")) {
             request.markWithoutQuorum();
@@ -160,13 +178,35 @@ final class Weather implements SocketWatcher {
         holder = next;
     }
 
-    private synchronized void tellHolder(Digest auction, Entries entries) {
-        holder.ifPresent(it -> it.accept(IntStream.range(0, entries.count())
-                .mapToObj(i -> new Held(auction, entries.only(i)))
-                .toList()));
+    private synchronized void tellHolder(List<Held> held) {
+        holder.ifPresent(it -> it.accept(held));
     }
 
     private void hold(Digest auction, Incoming request) {
+        readBody(request, body -> {
+            Entries entries = new Entries(body);
+            List<Held> held = IntStream.range(0, entries.count())
+                    .mapToObj(i -> new Held(auction, entries.only(i)))
+                    .toList();
+            everHeld.addAll(held);
+            tellHolder(held);
+            fail(request);
+        });
+    }
+
+    private void lie(Digest auction, Instant time, Incoming request) {
+        readBody(request, body -> {
+            AuctionKeys keys =
+                    new AuctionKeys(Wire.decode(EntryQuestion.class, body).key(), List.of(), false);
+            Entries shown = Entries.concat(everHeld.stream()
+                    .filter(held -> held.auction().equals(auction))
+                    .map(Held::entry)
+                    .toList());
+            request.reply(Wire.encode(new Replies.OwnEntries(Times.toNs(time), true, keys, new byte[0], shown, false)));
+        });
+    }
+
+    private static void readBody(Incoming request, Consumer<byte[]> then) {
         request.readBody(new Incoming.BodyReader() {
             private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
@@ -177,8 +217,7 @@ final class Weather implements SocketWatcher {
 
             @Override
             public void end() {
-                tellHolder(auction, new Entries(body.toByteArray()));
-                fail(request);
+                then.accept(body.toByteArray());
             }
 
             @Override

@@ -34,7 +34,7 @@ class ClusterUpTest {
     @Test
     void itDoesNotWaitForAProcessThatHasSealedEarly(@TempDir Path dir) throws Exception {
         try (EmbeddedCluster running =
-                        new EmbeddedCluster(dir, LAST, 3, this::withClock, SocketWatcher.NONE, _ -> true);
+                        new EmbeddedCluster(dir, LAST, 3, this::withClock, SocketWatcher.NONE, (_, _) -> true);
                 Observer observer = new Observer(running.folder().cluster())) {
             Cluster cluster = running.folder().cluster();
             Listing listing = new Listing(

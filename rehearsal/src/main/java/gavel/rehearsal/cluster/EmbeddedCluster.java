@@ -17,7 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
 /** A few real validators on the loopback, all inside this JVM. It starts in a moment, and survives no fault. */
@@ -27,7 +27,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     public EmbeddedCluster(Path dir, int validators, int threshold)
             throws IOException, InterruptedException, ExecutionException {
-        this(dir, validators, threshold, UnaryOperator.identity(), SocketWatcher.NONE, _ -> true);
+        this(dir, validators, threshold, UnaryOperator.identity(), SocketWatcher.NONE, (_, _) -> true);
     }
 
     /** The same with a test's hand on each validator's host and connections, and on which requests its API sees. */
@@ -37,11 +37,12 @@ public final class EmbeddedCluster implements AutoCloseable {
             int threshold,
             UnaryOperator<Host> wrap,
             SocketWatcher sockets,
-            Predicate<Incoming> requests)
+            BiPredicate<Integer, Incoming> requests)
             throws IOException, InterruptedException, ExecutionException {
         folder = ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback());
         for (NodeConfig config : holdCeremony(folder)) {
-            nodes.add(Node.start(config, wrap, (_, _) -> true, sockets, requests));
+            int validator = nodes.size() + 1;
+            nodes.add(Node.start(config, wrap, (_, _) -> true, sockets, request -> requests.test(validator, request)));
         }
         while (!nodes.stream().allMatch(node -> node.health().ready())) {
             Thread.sleep(10);
