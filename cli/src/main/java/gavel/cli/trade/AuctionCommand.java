@@ -215,16 +215,23 @@ public final class AuctionCommand {
                     report,
                     rows,
                     "%s of %s: %s.".formatted(lot, auction.name(), Words.count(rows.size(), "row")));
-            proved.result().winner().ifPresent(winner -> noteKeptRank(winner, rows));
+            proved.result().winner().ifPresent(winner -> explainTie(winner, rows));
             return Exit.OK;
         }
 
-        /** Each entry's row has its own stamp, so the table alone would show that an earlier equal bid should have won. */
-        private void noteKeptRank(Offer winner, List<RevealedRow> rows) {
-            rows.stream()
-                    .filter(row -> row.slot().equals(winner.slot()) && !row.rank().equals(winner.rank()))
-                    .forEach(row -> note("%s confirmed its price unchanged, so in a tie it ranks from %s."
-                            .formatted(row.account(), Words.stamp(winner.rank().stampNs()))));
+        /** Each row has its own entry's stamp, so the table alone could show that an earlier equal bid should have won. */
+        private void explainTie(Offer winner, List<RevealedRow> rows) {
+            String since = Words.stamp(winner.rank().stampNs());
+            for (RevealedRow row : rows) {
+                int order = row.rank().compareTo(winner.rank());
+                if (row.status() == Status.WON && order > 0) {
+                    note("%s confirmed its price unchanged, so in a tie it ranks from %s.".formatted(row.account(), since));
+                }
+                // Only in an auction from before 4.0.0.
+                if (row.status() == Status.LOST && order < 0 && row.amount().equals(Optional.of(winner.amount()))) {
+                    note("%s's equal bid was changed, and ranks from when it came back: after %s.".formatted(row.account(), since));
+                }
+            }
         }
     }
 }
