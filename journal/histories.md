@@ -1,0 +1,70 @@
+# A trader's histories, and its options
+
+## The problem
+
+The trader of 3.0.0 had 169 tests in 18 classes, most of them one history each. They reached into its store: they deleted
+files, forged refusals and read revisions. None would compile against the trader on lines, and most ended with the test's own
+reading of the validators' entries, which was a second copy of the rules. Each ran from one kind of folder, although the faults
+were nearly all about which folder was used.
+
+## What was chosen
+
+A history is now a [transcript](../cli/src/test/histories/README.md) of commands, played from the same folder, a backup and a bare
+key. It knows nothing of the store. A late entry is one that the test took off the wire, and a lost receipt is a late entry that
+arrives at once. Each history ends at a real close, with the published rows and the exchange's books, and both machines' lists must agree.
+
+| option | why not |
+| --- | --- |
+| one cluster for all | at most 8 auctions may be unsettled, and a close moves the clocks for everybody |
+| a close that comes by itself | 12 to 25 s a history. The old tests spent about half of their 273 s so, and only a dozen of them reached a close |
+| a cluster for each of the three plays | starting one takes 1.2 s, against 0.15 s for a command and 0.3 s for a result |
+
+So each history has its own cluster, and its three plays take each step in turn, with an account and an auction each.
+
+FIGURES
+
+The model of a trader's life no longer reads entries. For each lot it keeps the last instruction that was confirmed and those
+given since, and only one of those may be listed or charged. It knows nothing of lines, so it cannot share a mistake with the library.
+
+## Where the old tests went
+
+| old class | now |
+| --- | --- |
+| `HeldChangeTest`, `LastInstructionTest`, `ComebackTest`, `LostReceiptTest` | `late-entries.txt`; previews and held-up commands in `RunningProgramTest` |
+| `OldCopyTest`, `ReturningCopyTest`, `WrongClockTest` | `outages.txt` and `late-entries.txt`; keys in `keys.txt`; deposits in `funds.txt` |
+| `RepeatedBidsTest`, `ChangesFromFileTest`, `RestoredFolderTest` | `repeats.txt`; threads in `RunningProgramTest` |
+| `OutdatedDepositTest`, and the unsent bids of `AccountsTest` | `funds.txt` |
+| `CarryOverTest` | `postponements.txt` |
+| `LongLivedBidsTest` | `RunningProgramTest` |
+| `TraderFolderTest`, and the folders that cannot be written | `TraderFolderTest`, on the new folder |
+
+Five tests were expected to fail. Four now pass: a first bid that arrives late, a price that is lowered while no validator answers,
+a rise that may be unfunded, and a deposit just put down in another auction. The fifth was a backup that placed a withdrawn bid again after a
+handover. That history can no longer be told, since a successor refuses the auction's name.
+
+| dropped | why |
+| --- | --- |
+| `OutrankedCopyTest`, and the cases about sealing a change again above another's | a revision no longer comes from the machine's clock, and a resend never makes one |
+| six cases with counted changes or chains of replacements | validators refuse those entries |
+| three cases that forged a final refusal for funds, or for a bad proof | validators give neither for a sound entry. A bid that is turned away for funds is in `funds.txt` |
+| "this folder is an old copy", in any form | no folder is: the same steps now succeed |
+| `bid again --from`, and a bid that an earlier postponement left behind | all the listings of a name are one set of lines |
+| three cases of a successor's auction with its predecessor's name | it cannot be listed |
+
+Some histories end otherwise than they did.
+
+- A change that is stored without a read, and then only resent, used to override an earlier change from another machine. It now loses
+  to one that its folder had not seen, and the list says so. Giving the command again makes it stand.
+- A bid that is placed after a withdrawal takes the same line. So an old copy that replaces by lot changes that bid, and is not refused.
+- The morning's file, sent after a postponement, used to be refused. It now places each bid's last word.
+
+## `--force`
+
+It used to allow a price outside the range, a deposit equal to the amount, a bid from an old copy, a bid with no quorum and
+a postponement that could not be checked. A trader who needed the first lost the others' protection. Now each slip has a name for `--allow`.
+
+| a bare `--force` | |
+| --- | --- |
+| is removed | breaks every script that bids outside a range, in the last seconds |
+| allows the range alone | breaks those that publish their amount on purpose, which the manual described |
+| allows the range and the deposit | chosen. Both are about the figures in the row, which the trader can see. It allows nothing that depends on the cluster or on another machine |
