@@ -1,8 +1,8 @@
 package gavel.cli;
 
 import gavel.client.Client;
-import gavel.client.Futures;
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
@@ -96,7 +96,9 @@ public final class AuctionOption {
             listed = trader.auctions();
         } catch (ClusterException e) {
             listed = trader.knownAuctions();
-            if (e.isRefusal() || listed.isEmpty() || (name != null && among(listed, name).isEmpty())) {
+            if (e.isRefusal()
+                    || listed.isEmpty()
+                    || (name != null && among(listed, name).isEmpty())) {
                 throw e;
             }
         }
@@ -137,7 +139,8 @@ public final class AuctionOption {
 
     private static Optional<AuctionInfo> among(List<AuctionInfo> all, String word) {
         return all.reversed().stream()
-                .filter(auction -> auction.name().equals(word) || auction.id().toString().equals(word))
+                .filter(auction ->
+                        auction.name().equals(word) || auction.id().toString().equals(word))
                 .findFirst();
     }
 
@@ -161,7 +164,8 @@ public final class AuctionOption {
     }
 
     private AuctionInfo onlyOpen(Client client) {
-        List<AuctionInfo> open = all(client).stream().filter(AuctionOption::isOpen).toList();
+        List<AuctionInfo> open =
+                all(client).stream().filter(AuctionOption::isOpen).toList();
         if (open.size() > 1) {
             throw new Failure(
                     Exit.BAD_INPUT,

@@ -2,20 +2,10 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Fate;
-import gavel.client.Futures;
-import gavel.client.Views;
-import gavel.client.trader.Wish;
-import gavel.crypto.sign.SigningKey;
-import gavel.protocol.Money;
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.bid.Entries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,7 +65,8 @@ class AccountsTest extends Market {
         assertThat(json("account show").path("balance").path("held").asText()).isEqualTo("9000.00");
         Path bare = folder.resolve("drain-bare");
         ok("account create drain --dir %s --from-key %s", bare, folder.resolve("drain/key-1.json"));
-        assertThat(refused("bid place north 30 --deposit 2000 --account %s", bare)).contains("the account has 1000.00 free");
+        assertThat(refused("bid place north 30 --deposit 2000 --account %s", bare))
+                .contains("the account has 1000.00 free");
         ok("exchange cancel drain --reason Done");
     }
 

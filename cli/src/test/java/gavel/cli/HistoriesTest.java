@@ -28,7 +28,8 @@ class HistoriesTest {
     List<DynamicTest> theTraderPaysWhatItLastSaid() throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
         try (Stream<Path> files = Files.list(History.FOLDER)) {
-            for (Path file : files.filter(it -> it.toString().endsWith(".txt")).sorted().toList()) {
+            for (Path file :
+                    files.filter(it -> it.toString().endsWith(".txt")).sorted().toList()) {
                 for (History history : History.read(file)) {
                     String title = file.getFileName() + ": " + history.title();
                     if (title.matches(".*(" + System.getProperty("gavel.history", "") + ").*")) {

@@ -62,7 +62,8 @@ record History(String title, List<String> steps) {
     void play(Path folder) throws Exception {
         assertThat(steps.getLast()).as("the end of a history").contains("charged ");
         try (Venue venue = new Venue(folder)) {
-            Path rival = steps.stream().anyMatch(step -> step.contains("rival>")) ? venue.enrol("rival", FUNDS) : folder;
+            Path rival =
+                    steps.stream().anyMatch(step -> step.contains("rival>")) ? venue.enrol("rival", FUNDS) : folder;
             Instant close = Instant.now().plus(Duration.ofHours(3)).truncatedTo(ChronoUnit.SECONDS);
             List<Performance> performances = new ArrayList<>();
             for (String other : OTHERS) {
@@ -88,7 +89,11 @@ record History(String title, List<String> steps) {
             this.venue = venue;
             this.player = player;
             machines.putAll(Map.of("main", player.home, "exchange", player.home, "rival", rival));
-            values.putAll(Map.of("{name}", player.name, "{out}", venue.path(player.name + ".out").toString()));
+            values.putAll(Map.of(
+                    "{name}",
+                    player.name,
+                    "{out}",
+                    venue.path(player.name + ".out").toString()));
             backUp();
         }
 
@@ -113,7 +118,8 @@ record History(String title, List<String> steps) {
                 case "backup" -> backUp();
                 case "theft" -> machines.put("thief", Market.copy(player.home));
                 case "side" -> values.put("{side}", player.listSide());
-                case "postpone" -> player.postpone(rest.isEmpty() ? Player.LOTS : table(rest.replaceAll("[\\[\\]]", "")));
+                case "postpone" ->
+                    player.postpone(rest.isEmpty() ? Player.LOTS : table(rest.replaceAll("[\\[\\]]", "")));
                 case "clocks" -> venue.weather.advanceClocks(Duration.parse(rest));
                 case "close" -> player.closeAll();
                 case "arrive" ->
@@ -123,7 +129,9 @@ record History(String title, List<String> steps) {
                 case "overspend" -> player.deliverApart();
                 case "counted" -> player.awaitCounted();
                 case "refused" ->
-                    assertThat(player.deliver(Integer.MAX_VALUE)).as(player::story).isZero();
+                    assertThat(player.deliver(Integer.MAX_VALUE))
+                            .as(player::story)
+                            .isZero();
                 case "main", "other" -> look(machines.get(event), rest);
                 case "charged" -> checkCharges(bids(rest));
                 default -> throw new IllegalArgumentException("a history has no step " + event);
@@ -151,8 +159,9 @@ record History(String title, List<String> steps) {
         }
 
         private void give(Matcher step) {
-            List<String> conditions =
-                    step.group("faults") == null ? List.of() : List.of(step.group("faults").split(" "));
+            List<String> conditions = step.group("faults") == null
+                    ? List.of()
+                    : List.of(step.group("faults").split(" "));
             Set<Fault> faults = conditions.stream()
                     .filter(word -> !word.equals("closing"))
                     .map(word -> Fault.valueOf(word.toUpperCase(Locale.ROOT)))
@@ -169,7 +178,10 @@ record History(String title, List<String> steps) {
             if (line.startsWith("account new-key")) {
                 values.put("{key}", ran.out().strip().replaceAll("(?s).*,", ""));
             }
-            Pattern.compile("slot (\\w{64})").matcher(ran.out()).results().forEach(slot -> values.put("{slot}", slot.group(1)));
+            Pattern.compile("slot (\\w{64})")
+                    .matcher(ran.out())
+                    .results()
+                    .forEach(slot -> values.put("{slot}", slot.group(1)));
             boolean plain = step.group("exit") == null;
             assertThat(ran.exit()).as(player::story).isEqualTo(plain ? 0 : Integer.parseInt(step.group("exit")));
             SAID.matcher(plain ? "" : filledIn(step.group("says")))
@@ -182,7 +194,8 @@ record History(String title, List<String> steps) {
         private void checkCharges(List<String> meant) {
             List<String> charged = player.charged().stream().sorted().toList();
             if (!charged.equals(meant.stream().sorted().toList())) {
-                throw new WrongCharge("%sThe trader meant %s, and the result has %s".formatted(player.story(), meant, charged));
+                throw new WrongCharge(
+                        "%sThe trader meant %s, and the result has %s".formatted(player.story(), meant, charged));
             }
             // The side auction has the only other lot.
             List<String> won = charged.stream()
@@ -208,7 +221,9 @@ record History(String title, List<String> steps) {
         }
 
         private static List<String> bids(String text) {
-            return Stream.of(text.split(", ")).filter(bid -> !bid.equals("nothing")).toList();
+            return Stream.of(text.split(", "))
+                    .filter(bid -> !bid.equals("nothing"))
+                    .toList();
         }
     }
 }

@@ -92,9 +92,8 @@ final class Life {
         boolean places = random.nextInt(6) < (clear ? 5 : 1);
         boolean withdraws = !places && random.nextInt(3) == 0;
         String meant = withdraws ? NOTHING : String.valueOf(++euros);
-        String command = withdraws
-                ? "withdraw " + lot
-                : (places ? "place --allow unread " : "replace ") + lot + " " + meant;
+        String command =
+                withdraws ? "withdraw " + lot : (places ? "place --allow unread " : "replace ") + lot + " " + meant;
         Ran ran = run(folder, faults, command, lot);
         if (ran.exit() == Exit.OK.code()) {
             confirm(lot, meant);
@@ -115,7 +114,8 @@ final class Life {
     /** It may say that the bid stands, and may change nothing. */
     private void repeat(Path folder, String lot) {
         String amount = placed.get(lot);
-        if (amount != null && run(folder, Set.of(), "place " + lot + " " + amount, lot).exit() == 0) {
+        if (amount != null
+                && run(folder, Set.of(), "place " + lot + " " + amount, lot).exit() == 0) {
             check(lot, List.of(lot + " " + amount));
         }
     }

@@ -1,13 +1,9 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import gavel.client.ClusterException;
 import gavel.client.Times;
-import gavel.client.trader.Wish;
-import gavel.protocol.Money;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.ReceiptFile;
 import java.io.IOException;
@@ -16,8 +12,6 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A day by the trader's and the exchange's manuals, and what its commands print. */

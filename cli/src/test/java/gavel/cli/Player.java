@@ -170,7 +170,8 @@ final class Player {
         return Venue.json(json.out())
                 .valueStream()
                 .filter(bid -> bid.path(field).asText().equals(value))
-                .map(bid -> bid.path("lot").asText() + " " + euros(bid.path("amount").asText()))
+                .map(bid -> bid.path("lot").asText() + " "
+                        + euros(bid.path("amount").asText()))
                 .toList();
     }
 

@@ -13,7 +13,9 @@ class RemaindersTest {
     Path folder;
 
     @Test
-    @ExpectedToFail(value = "no machine can withdraw a line that it has not seen", withExceptions = History.WrongCharge.class)
+    @ExpectedToFail(
+            value = "no machine can withdraw a line that it has not seen",
+            withExceptions = History.WrongCharge.class)
     void aFurtherBidWithNoReceiptDoesNotTurnUpLater() throws Exception {
         play("further-bid");
     }

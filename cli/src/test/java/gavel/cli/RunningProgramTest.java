@@ -21,7 +21,6 @@ import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -188,17 +187,14 @@ class RunningProgramTest {
                 .map(bid -> "north " + bid.amount().orElseThrow().cents() / 100)
                 .toList();
         assertThat(told).hasSize(20).doesNotContain("north 20");
-        assertThat(player.charged())
-                .map(bid -> bid.replace(" lost", ""))
-                .containsExactlyInAnyOrderElementsOf(told);
+        assertThat(player.charged()).map(bid -> bid.replace(" lost", "")).containsExactlyInAnyOrderElementsOf(told);
     }
 
     @Test
     void commandsThatSendOneFileFromOneFolderAtOncePlaceEachRowOnce() {
         String twins = venue.file("lot,amount\nnorth,20\nnorth,20\nnorth,30\n").toString();
         together(3, _ -> venue.ok("bid", "send", twins, "--account", player.home));
-        assertThat(player.charged())
-                .containsExactlyInAnyOrder("north 30", "north 20 lost", "north 20 lost");
+        assertThat(player.charged()).containsExactlyInAnyOrder("north 30", "north 20 lost", "north 20 lost");
     }
 
     private Bids bidsGiven(InstantSource given) {

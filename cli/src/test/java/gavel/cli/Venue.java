@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Market.Ran;
 import gavel.client.Client;
+import gavel.client.Futures;
 import gavel.client.Network;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Money;
 import gavel.protocol.file.Json;
+import gavel.protocol.file.KeyFile;
 import gavel.rehearsal.cluster.EmbeddedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,10 +20,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import gavel.client.Futures;
-import gavel.crypto.sign.SigningKey;
-import gavel.protocol.Money;
-import gavel.protocol.file.KeyFile;
 
 /** A cluster for one history or one life, so that it can have the clocks and the weather to itself. */
 final class Venue implements AutoCloseable {

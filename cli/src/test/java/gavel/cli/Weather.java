@@ -1,19 +1,19 @@
 package gavel.cli;
 
+import gavel.client.Times;
 import gavel.core.Host;
 import gavel.core.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.Incoming;
 import gavel.node.net.SocketWatcher;
+import gavel.protocol.api.EntryQuestion;
+import gavel.protocol.api.Replies;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.AuctionKeys;
 import gavel.rehearsal.lies.ForwardingHost;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import gavel.client.Times;
-import gavel.protocol.api.EntryQuestion;
-import gavel.protocol.api.Replies;
-import gavel.protocol.ledger.AuctionKeys;
 import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;

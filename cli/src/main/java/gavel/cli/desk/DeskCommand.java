@@ -19,7 +19,8 @@ public final class DeskCommand extends TraderAction {
 
     @Override
     protected Exit run(Client client, gavel.client.trader.Trader account) throws IOException, InterruptedException {
-        Trader trader = new Trader(client, gavel.client.former.AccountFolder.open(account.folder().path()));
+        Trader trader = new Trader(
+                client, gavel.client.former.AccountFolder.open(account.folder().path()));
         if (port < 0 || port > 65_535) {
             throw new IllegalArgumentException("a port is from 1 to 65535, not " + port);
         }

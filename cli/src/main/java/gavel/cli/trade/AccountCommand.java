@@ -7,9 +7,9 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
+import gavel.client.sheet.Report;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Trader;
-import gavel.client.sheet.Report;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
@@ -74,7 +74,9 @@ public final class AccountCommand {
             Names.check("account", name);
             Path path = dir == null ? Path.of(name) : dir;
             PublicKey made = new PublicKey(
-                    key == null ? AccountFolder.create(path, name) : AccountFolder.create(path, name, KeyFile.read(key)));
+                    key == null
+                            ? AccountFolder.create(path, name)
+                            : AccountFolder.create(path, name, KeyFile.read(key)));
             print(made, out -> out.println(made.asRow()));
             note((key == null ? "Send the exchange that public key. " : "")
                     + "Keep %s secret, and back it up.".formatted(made.folder()));

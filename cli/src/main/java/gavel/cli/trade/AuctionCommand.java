@@ -225,11 +225,13 @@ public final class AuctionCommand {
             for (RevealedRow row : rows) {
                 int order = row.rank().compareTo(winner.rank());
                 if (row.status() == Status.WON && order > 0) {
-                    note("%s confirmed its price unchanged, so in a tie it ranks from %s.".formatted(row.account(), since));
+                    note("%s confirmed its price unchanged, so in a tie it ranks from %s."
+                            .formatted(row.account(), since));
                 }
                 // Only in an auction from before 4.0.0.
                 if (row.status() == Status.LOST && order < 0 && row.amount().equals(Optional.of(winner.amount()))) {
-                    note("%s's equal bid was changed, and ranks from when it came back: after %s.".formatted(row.account(), since));
+                    note("%s's equal bid was changed, and ranks from when it came back: after %s."
+                            .formatted(row.account(), since));
                 }
             }
         }

@@ -2,29 +2,22 @@ package gavel.cli.trade;
 
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
-import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
-import gavel.client.ClusterException;
+import gavel.client.sheet.Report;
 import gavel.client.trader.Bids;
 import gavel.client.trader.OwnBid;
-import gavel.client.trader.Trader;
 import gavel.client.trader.Statement;
-import gavel.protocol.lane.Rank;
-import java.util.Comparator;
-import gavel.client.sheet.Report;
+import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Evidence;
-import java.io.UncheckedIOException;
+import gavel.protocol.lane.Rank;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,8 +81,7 @@ public final class BidCommand {
 
     @Command(
             name = "list",
-            description =
-                    "List the account's bids, from whichever machine, and after the close what became of each.",
+            description = "List the account's bids, from whichever machine, and after the close what became of each.",
             footer = "  gavel bid list --account hydro")
     static final class Own extends TraderAction {
         @Mixin
@@ -117,7 +109,8 @@ public final class BidCommand {
                     bids,
                     "In " + auction.name() + ", " + BidRow.tally(bids) + "."
                             + auction.reason()
-                                    .map(why -> " It was cancelled (" + why + "), so none counts and every deposit is free.")
+                                    .map(why -> " It was cancelled (" + why
+                                            + "), so none counts and every deposit is free.")
                                     .orElse(""));
             bids.stream().flatMap(bid -> bid.remark().stream()).distinct().forEach(this::note);
             if (!statement.waiting().isEmpty() && !auction.hasEnded()) {

@@ -60,19 +60,23 @@ abstract class Placing extends Sending {
                 description = "Validators see it. Default: the lot's listed deposit, or else the account's flat one.")
         private @Nullable Money deposit;
 
-        @Option(names = "--reference", paramLabel = "TEXT", description = "Your own note. Its text stays on this machine.")
+        @Option(
+                names = "--reference",
+                paramLabel = "TEXT",
+                description = "Your own note. Its text stays on this machine.")
         private String reference = "";
 
         @Option(
                 names = "--line",
                 paramLabel = "NUMBER",
-                description = "Your own number for it among your bids on the lot. Default: 1, unless it is a further bid.")
+                description =
+                        "Your own number for it among your bids on the lot. Default: 1, unless it is a further bid.")
         private String line = "";
 
         @Override
         Request request(Trader trader) {
-            return new Request.Place(List.of(
-                    Wish.of(lot, amount, Optional.ofNullable(deposit), reference).onLine(line)));
+            return new Request.Place(List.of(Wish.of(lot, amount, Optional.ofNullable(deposit), reference)
+                    .onLine(line)));
         }
 
         @Override
@@ -119,7 +123,8 @@ abstract class Placing extends Sending {
 
     @Command(
             name = "again",
-            description = "Place the bids that wait after a postponement or a revoked key. It is safe from any machine.",
+            description =
+                    "Place the bids that wait after a postponement or a revoked key. It is safe from any machine.",
             footer = "  gavel bid again --except north-1 --account hydro --auction 2027-03-01")
     static final class Again extends Placing {
         @Option(

@@ -88,7 +88,8 @@ abstract class Sending extends TraderAction {
     }
 
     private Exit finish(Outcome outcome) {
-        List<Outcome.Row> amiss = outcome.rows().stream().filter(Sending::isAmiss).toList();
+        List<Outcome.Row> amiss =
+                outcome.rows().stream().filter(Sending::isAmiss).toList();
         amiss.stream()
                 .filter(row -> row.verdict() != Verdict.LEFT_OUT)
                 .flatMap(row -> row.why().stream())

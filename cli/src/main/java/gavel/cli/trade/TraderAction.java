@@ -1,23 +1,13 @@
 package gavel.cli.trade;
 
-import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
-import gavel.cli.Errors;
 import gavel.cli.Exit;
-import gavel.cli.Failure;
-import gavel.cli.TableOptions;
 import gavel.client.Client;
-import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Caveats;
 import gavel.client.trader.Trader;
-import gavel.protocol.api.AuctionInfo;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -52,10 +42,10 @@ public abstract class TraderAction extends ClusterAction {
         caveats.notes().forEach(this::note);
         caveats.alerts().forEach(this::note);
         caveats.doubt().ifPresent(why -> note("These states are as last stored, and may be out of date: " + why + "."));
-        if (caveats.doubt().isPresent()) {
-            return Exit.UNAVAILABLE;
+        if (!caveats.alerts().isEmpty()) {
+            return Exit.FAILED;
         }
-        return caveats.alerts().isEmpty() ? Exit.OK : Exit.FAILED;
+        return caveats.doubt().isPresent() ? Exit.UNAVAILABLE : Exit.OK;
     }
 
     @Override
