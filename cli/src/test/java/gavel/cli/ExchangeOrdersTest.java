@@ -73,9 +73,10 @@ class ExchangeOrdersTest extends Market {
             assertThat(ran.err()).contains("other reserves");
         }
         ok("exchange postpone %s --name typo --close +2h --reason Typo", wrong);
-        ok("exchange postpone %s --name typo --close +3h --reason Typo", right);
-        assertThat(refused("exchange postpone %s --name typo --close +4h --reason Typo", right))
-                .contains("already postponed");
+        String correction = "exchange postpone %s --name typo --close %s --reason Typo --id "
+                + auction().id();
+        ok(correction, right, "+3h");
+        assertThat(refused(correction, right, "+4h")).contains("could be a repeat");
         ok("exchange cancel typo --reason Done");
     }
 

@@ -25,6 +25,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -36,7 +37,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Postponing an auction, and bidding again. */
 class PostponeTest extends Market {
@@ -134,9 +134,6 @@ class PostponeTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without its note, it is the very command that postpones a second time",
-            withExceptions = AssertionError.class)
     void norFromAnotherFolder() throws IOException {
         Files.createDirectory(folder.resolve("elsewhere"));
         assertThat(repeatOvertaken("typhoon", "elsewhere/lots").err()).contains("nothing was changed");
@@ -182,23 +179,29 @@ class PostponeTest extends Market {
         ok("bid place north 20");
         // Another span, since the same one names the same close within a second.
         assertThat(refused("exchange postpone %s --name snow --close +11m --reason Snow", lots))
-                .contains("already postponed");
+                .contains("could be a repeat");
         assertThat(json("bid list").findValuesAsText("state")).containsExactly("acknowledged");
-
-        ok(
-                "exchange postpone %s --name snow --close %s --reason Snow",
-                lots, Instant.now().plusSeconds(7200));
-        ok("exchange postpone %s --name snow --close +12m --earlier --reason Ice", lots);
-        Path fewer = file("fewer", "lot,reserve\nnorth,100\n");
-        String id = json("exchange postpone %s --name snow --close +13m --reason Ice", fewer)
-                .path("auction")
-                .asText();
-        // As if a correction had been cut short between its two orders.
-        ok("exchange cancel %s --reason Ice", id);
-        assertThat(refused("exchange postpone %s --name snow --close +14m --reason Ice", fewer))
-                .contains("already postponed");
-        ok("exchange postpone %s --name snow --close +14m --reason Ice", file("fewer", "lot,reserve\nnorth,110\n"));
         ok("exchange cancel snow --reason Done");
+    }
+
+    @Test
+    void aSecondOneNeedsTheIdAndItsRepeatLeavesTheThirdAuctionAlone() throws IOException {
+        open("ice");
+        Path lots = file("lots", LOTS);
+        ok("exchange postpone %s --name ice --close +2h --reason Ice", lots);
+        Digest second = auction().id();
+        String postpone = "exchange postpone %s --name ice --close %s --reason Worse";
+        Instant later = Instant.now().plusSeconds(10_800);
+        assertThat(refused(postpone, lots, later)).contains("listed more than once", "--id " + second);
+
+        postpone += " --id " + second;
+        cutShortAfterItsCancellation(postpone.formatted(lots, later));
+        assertThat(ok(postpone, lots, later)).contains("Listed ice");
+        Digest third = auction().id();
+        assertThat(ok(postpone, lots, later)).contains("listed already");
+        assertThat(refused(postpone, lots, "+4h")).contains("not the latest", "--id " + third);
+        assertThat(auction()).matches(it -> it.id().equals(third) && !it.hasEnded());
+        ok("exchange cancel ice --reason Done");
     }
 
     @Test
@@ -212,7 +215,7 @@ class PostponeTest extends Market {
         Files.createDirectory(folder.resolve("standby"));
         for (Path copy : List.of(lots, file("standby/lots", LOTS))) {
             assertThat(refused("exchange postpone %s --name hail --close +3h --reason Over", copy))
-                    .contains("already postponed");
+                    .contains("could be a repeat");
         }
         assertThat(json("bid list").findValuesAsText("state")).containsExactly("acknowledged");
         ok("exchange cancel hail --reason Done");
@@ -232,7 +235,7 @@ class PostponeTest extends Market {
         Files.write(folder.resolve(".gavel-salts").resolve(id), new byte[Digest.SIZE]);
 
         assertThat(refused("exchange postpone %s --name mist --close +3h --reason Mist", lots))
-                .contains("already postponed");
+                .contains("could be a repeat");
         assertThat(auction().id()).hasToString(id);
         ok("exchange cancel mist --reason Done");
     }
@@ -259,33 +262,41 @@ class PostponeTest extends Market {
     }
 
     @Test
-    void soDoesOneThatIsTakenForARepeatInAFolderWithoutNotes() throws Exception {
+    void soDoesOneWithAnId() throws Exception {
         open("frost");
         ok("exchange postpone %s --name frost --close +2h --reason One", file("lots", LOTS));
         Order onItsWay = signNow(new Instruction.Cancel(auction().id(), "Two"));
-        Files.createDirectory(folder.resolve("bare"));
-        assertThat(refused("exchange postpone %s --name frost --close +3h --reason Two", file("bare/lots", LOTS)))
-                .contains("already postponed");
+        assertThat(refused(
+                        "exchange postpone %s --name frost --close +30m --reason Two --id %s",
+                        file("lots", LOTS), auction().id()))
+                .contains("--earlier");
 
         assertThat(arrive(onItsWay)).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
         ok("exchange cancel frost --reason Done");
     }
 
     @Test
-    void andOneThatNeedsItsIdOnlyInThatFolder() throws Exception {
+    void oneThatLacksItsIdLeavesAnotherCommandsCancellationAlone() throws Exception {
         open("thaw");
         String postpone = "exchange postpone %s --name thaw --close %s --reason Outage";
         ok(postpone, file("lots", LOTS), "+2h");
-        Order onItsWay = signNow(new Instruction.Cancel(auction().id(), "Outage"));
-        Files.createDirectory(folder.resolve("blank"));
-        assertThat(refused(
-                        postpone,
-                        file("blank/lots", "lot,reserve\neast,9\n"),
-                        Instant.now().plusSeconds(10_800)))
-                .contains("could be a repeat");
+        Order onItsWay = signNow(new Instruction.Cancel(auction().id(), "Off"));
+        assertThat(refused(postpone, file("lots", LOTS), "+3h")).contains("could be a repeat");
+        assertThat(arrive(onItsWay)).isInstanceOf(Outcome.Cancelled.class);
+    }
 
-        assertThat(arrive(onItsWay)).isEqualTo(new Outcome.Refused(Refusal.TOO_OLD, ""));
-        ok("exchange cancel thaw --reason Done");
+    @Test
+    void anOrderOfAnEarlierReleaseIsToldToUpgrade() throws Exception {
+        open("dated");
+        Cluster keys = cluster.folder().cluster();
+        for (Order.Content old : List.<Order.Content>of(
+                new Instruction.Cancel(auction().id(), "Old"),
+                new Order.After(Long.MAX_VALUE, new Instruction.SuspendV1(name, true)))) {
+            HttpResponse<byte[]> reply = post(Order.sign(keys, cluster.folder().exchange(), Times.nowNs(), old));
+            assertThat(reply.statusCode()).isEqualTo(400);
+            assertThat(reply.body()).asString(StandardCharsets.UTF_8).contains("a release before 4.0.0");
+        }
+        ok("exchange cancel dated --reason Done");
     }
 
     private static Order signNow(Instruction attempt) {
@@ -299,6 +310,14 @@ class PostponeTest extends Market {
     }
 
     private static Outcome arrive(Order order) throws Exception {
+        HttpResponse<byte[]> reply = post(order);
+        // The log may take longer than a validator waits.
+        return reply.statusCode() == 503
+                ? arrive(order)
+                : Wire.decode(OrderReply.class, reply.body()).outcome();
+    }
+
+    private static HttpResponse<byte[]> post(Order order) throws Exception {
         Roster roster = cluster.folder().roster();
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, new TrustManager[] {PinnedTrust.of(roster)}, null);
@@ -310,11 +329,7 @@ class PostponeTest extends Market {
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(order)))
                 .build();
         try (HttpClient http = HttpClient.newBuilder().sslContext(tls).build()) {
-            HttpResponse<byte[]> reply = http.send(post, HttpResponse.BodyHandlers.ofByteArray());
-            // The log may take longer than a validator waits.
-            return reply.statusCode() == 503
-                    ? arrive(order)
-                    : Wire.decode(OrderReply.class, reply.body()).outcome();
+            return http.send(post, HttpResponse.BodyHandlers.ofByteArray());
         }
     }
 
@@ -324,11 +339,13 @@ class PostponeTest extends Market {
         Path lots = file("lots", LOTS);
         String first = "exchange postpone %s --name sleet --close %s --reason Sleet";
         ok(first, lots, "+2h");
-        ok("exchange postpone %s --name sleet --close +3h --reason Worse", lots);
+        ok(
+                "exchange postpone %s --name sleet --close +3h --reason Worse --id %s",
+                lots, auction().id());
         Digest present = auction().id();
-        assertThat(refused(first, lots, "+4h")).contains("already postponed", "closes at");
+        assertThat(refused(first, lots, "+4h")).contains("could be a repeat", "closes at");
         ok("exchange cancel sleet --reason Off");
-        assertThat(refused(first, lots, "+4h")).contains("already postponed", "has ended");
+        assertThat(refused(first, lots, "+4h")).contains("could be a repeat", "has ended");
         assertThat(auction().id()).isEqualTo(present);
     }
 }

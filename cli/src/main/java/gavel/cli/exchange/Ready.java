@@ -47,7 +47,7 @@ final class Ready extends ClusterAction {
             Optional<Long> clockAheadMs,
             Optional<Capacity> capacity) {}
 
-    private record Heard(Readiness said, Optional<ClockReading> clock, Optional<Health> health) {}
+    private record Heard(Readiness said, Optional<ClockOffset> clock, Optional<Health> health) {}
 
     /** How many validators are ready, and how many could open a full shard, each in the shard that has fewest. */
     record Shown(int ready, int needed, int entriesPerShard, int largeEnough, List<Readiness> processes) {}
@@ -182,7 +182,7 @@ final class Ready extends ClusterAction {
                 .thenCompose(_ -> {
                     long sentNs = Times.nowNs();
                     return client.reader().status(validator, shard).thenApply(status -> {
-                        ClockReading clock = ClockReading.of(status.clockNs(), sentNs, Times.nowNs());
+                        ClockOffset clock = ClockOffset.of(status.clockNs(), sentNs, Times.nowNs());
                         Readiness said = new Readiness(
                                 validator,
                                 name,
@@ -248,7 +248,7 @@ final class Ready extends ClusterAction {
     }
 
     private static Optional<String> stray(Heard process, List<Heard> all) {
-        List<ClockReading> shard = all.stream()
+        List<ClockOffset> shard = all.stream()
                 .filter(other -> other.said().shard() == process.said().shard())
                 .flatMap(other -> other.clock().stream())
                 .toList();

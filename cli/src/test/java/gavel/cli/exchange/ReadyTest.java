@@ -52,8 +52,8 @@ class ReadyTest {
     }
 
     private static List<String> strays(long doubtMs, long... aheadMs) {
-        List<ClockReading> all = LongStream.of(aheadMs)
-                .mapToObj(ms -> new ClockReading(ms, doubtMs))
+        List<ClockOffset> all = LongStream.of(aheadMs)
+                .mapToObj(ms -> new ClockOffset(ms, doubtMs))
                 .toList();
         return all.stream().map(clock -> clock.strayFrom(all).orElse("")).toList();
     }

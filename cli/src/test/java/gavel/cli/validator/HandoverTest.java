@@ -114,6 +114,27 @@ class HandoverTest {
     }
 
     @Test
+    void noLaterClusterListsAnEarlierOnesNameSoNoRepeatReachesAcross() throws Exception {
+        write("lots.csv", "lot,reserve\nnorth,1\n");
+        String list = "list @lots.csv --close +1h --name ";
+        admin.ok(exchange(OLD, list + "peak"));
+        admin.ok(exchange(OLD, "cancel peak --reason Moving"));
+        start(TRIAL, "--after " + file(NEXT));
+        admin.ok(handOver(OLD, NEXT));
+        admin.refused(exchange(NEXT, list + "peak"), 1, "an earlier cluster had an auction of this name");
+        admin.ok(handOver(NEXT, TRIAL));
+
+        admin.refused(exchange(TRIAL, list + "peak"), 1, "an earlier cluster had an auction of this name");
+        admin.refused(exchange(TRIAL, "postpone @lots.csv --close +2h --name peak --reason Fault"), 1, "no auction");
+        admin.ok(exchange(TRIAL, list + "peak-2"));
+
+        write("names.csv", "auction\nancient\n");
+        admin.ok(exchange(TRIAL, "recall @names.csv"));
+        assertThat(admin.ok(exchange(TRIAL, "recall @names.csv"))).contains("already");
+        admin.refused(exchange(TRIAL, list + "ancient"), 1, "an earlier cluster had an auction of this name");
+    }
+
+    @Test
     void aSecondHeirOfTheSameClusterIsRefused() throws Exception {
         start(TRIALS_NEXT, "--after " + file(OLD));
         admin.ok(handOver(OLD, NEXT));

@@ -49,6 +49,32 @@ class LostQuorumTest {
     }
 
     @Test
+    void soDoesASuspensionThoughItsRepeatComesAfterTheClose(@TempDir Path folder) throws Exception {
+        try (Administrator admin = new Administrator(folder)) {
+            start(admin);
+            Files.writeString(folder.resolve("accounts.csv"), admin.ok("account create hydro --dir @hydro"));
+            Files.writeString(folder.resolve("money.csv"), "account,amount\nhydro,500\n");
+            Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,10,500\n");
+            admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
+            admin.ok("exchange credit @money.csv --reference first" + EXCHANGE);
+            Instant close = Instant.now().plusSeconds(20);
+            admin.ok("exchange list @lots.csv --name day --close " + close + EXCHANGE);
+            admin.ok("bid place north 400 --account @hydro" + CLUSTER);
+            admin.stop(config("a"), config("b"));
+
+            admin.refused("exchange suspend hydro" + EXCHANGE, 3, "held by 2 of 4 validators");
+            Thread.sleep(Math.max(0, Instant.now().until(close).toMillis()));
+            admin.refused("exchange suspend hydro" + EXCHANGE, 3, "no quorum has logged the order yet");
+            admin.stop(config("c"), config("d"));
+            admin.start(config("a"), config("c"), config("d"));
+
+            assertThat(admin.ok("auction results --wait --auction day" + CLUSTER))
+                    .doesNotContain("hydro");
+            assertThat(admin.ok("auction rows north --auction day" + CLUSTER)).contains("suspended");
+        }
+    }
+
+    @Test
     void aLedgerThatNoQuorumConfirmsIsNotPassedOffAsCurrent(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             start(admin);

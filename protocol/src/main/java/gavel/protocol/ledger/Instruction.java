@@ -59,12 +59,7 @@ public sealed interface Instruction extends Order.Content {
 
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
     default boolean isRetired() {
-        return this instanceof ListAuctionV1
-                || this instanceof SuspendV1
-                || this instanceof RecallV1
-                || this instanceof PayOutV1
-                || this instanceof HandOverV1
-                || this instanceof InheritV1;
+        return this instanceof ListAuctionV1 || this instanceof SuspendV1 || this instanceof RecallV1;
     }
 
     /**

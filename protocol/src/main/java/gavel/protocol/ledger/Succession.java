@@ -72,7 +72,7 @@ final class Succession {
     }
 
     Ruling recall(List<String> oldestFirst) {
-        return knowsNames() && names.containsAll(oldestFirst)
+        return recalled && names.containsAll(oldestFirst)
                 ? Ruling.REPEATED
                 : Ruling.applied(() -> {
                     restoreNames(Stream.concat(oldestFirst.stream(), names().stream()));

@@ -11,14 +11,14 @@ import java.util.concurrent.TimeUnit;
  *
  * @param doubtMs how far out that can be either way, which is half the round trip
  */
-record ClockReading(long aheadMs, long doubtMs) {
+record ClockOffset(long aheadMs, long doubtMs) {
     /** A bid is promised a place until this long before the close, and a clock that is further ahead breaks that. */
     private static final long MOST_SKEW_MS = 250;
 
     /** The times of sending and of the answer are by this machine's clock. */
-    static ClockReading of(long saidNs, long sentNs, long answeredNs) {
+    static ClockOffset of(long saidNs, long sentNs, long answeredNs) {
         long halfTripNs = (answeredNs - sentNs) / 2;
-        return new ClockReading(
+        return new ClockOffset(
                 TimeUnit.NANOSECONDS.toMillis(saidNs - sentNs - halfTripNs),
                 TimeUnit.NANOSECONDS.toMillis(Math.abs(halfTripNs)));
     }
@@ -27,13 +27,13 @@ record ClockReading(long aheadMs, long doubtMs) {
      * How it strays from the validators' median, if it does beyond doubt. This machine's clock may be the wrong one, so it
      * only decides between two halves.
      */
-    Optional<String> strayFrom(List<ClockReading> all) {
-        List<ClockReading> sorted = all.stream()
-                .sorted(Comparator.comparingLong(ClockReading::aheadMs))
+    Optional<String> strayFrom(List<ClockOffset> all) {
+        List<ClockOffset> sorted = all.stream()
+                .sorted(Comparator.comparingLong(ClockOffset::aheadMs))
                 .toList();
-        ClockReading lower = sorted.get((sorted.size() - 1) / 2);
-        ClockReading upper = sorted.get(sorted.size() / 2);
-        ClockReading median = Math.abs(lower.aheadMs) < Math.abs(upper.aheadMs) ? lower : upper;
+        ClockOffset lower = sorted.get((sorted.size() - 1) / 2);
+        ClockOffset upper = sorted.get(sorted.size() / 2);
+        ClockOffset median = Math.abs(lower.aheadMs) < Math.abs(upper.aheadMs) ? lower : upper;
         long skewMs = aheadMs - median.aheadMs;
         return Math.abs(skewMs) - doubtMs - median.doubtMs <= MOST_SKEW_MS
                 ? Optional.empty()

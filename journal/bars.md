@@ -1,0 +1,49 @@
+# A suspension or a revocation reaches open auctions
+
+**The problem.** Up to 3.0.0 both applied only to later listings. A model tester copied a trader's folder, had the exchange change the key and suspend the
+account, and then raised a bid from 50 to 4,999 with the copy. The account was charged that. The only remedy was to postpone the auction for all 40,000 traders.
+
+## What a revocation voids
+
+| option | verdict |
+| --- | --- |
+| Entries after a time that the exchange names | Nobody knows when a key was copied, and a free choice of time is a free choice of price |
+| One named key | After a planned change one folder holds two keys, and two open auctions take one each. Naming one leaves the thief the other |
+| Every key but the replacement | Chosen. It needs no further argument, and it covers a planned change whose old key turns out to be stolen: the order then names the present key. An auction has at most one key that counts for an account, which lets the book and the tally group by key |
+
+The price is that a trader whose newer key alone was stolen also loses its bids under the older one, and sends them again.
+
+## The deadline
+
+The order's date is the exchange's own word, so it binds only an honest exchange. What binds any exchange is the log: the order must come before the first
+cut of any auction with that close. Auctions that close together open one after another, so without "any" the first result could decide a bar in the second.
+A settled auction with that close counts too, since its cuts have left the ledger.
+
+Voters could compare the date with their clocks instead. That would refuse an order that was signed in time and waited out an outage, which is the case that matters most.
+
+The client dates the order by the validators' clocks, and by its own if too few answer in 2 s. That estimate stays between this machine's clock and the honest
+ones, so liars cannot choose it.
+
+## Going ahead of the cuts
+
+Validators already held cancellations on disk, one for each auction, and let a later attempt replace an earlier one. That is wrong for a bar: the exchange is told to repeat its
+command, the repeat is signed after the close, and it would reach nothing. So each attempt is held unless a held one can do all that it can.
+
+Letting each held order block every other on its topic would stop the log when 8 validators hold one attempt and 13 another. They are ordered by date instead: the oldest
+is in nobody's way.
+
+A validator's "I hold it" is one boolean. A list of auctions would say more, but 3.0.0's `cancel` could not read it. So it is true only if no auction that closes after the order's date
+has a cut yet, here or in a block that this validator voted for.
+
+## Where it is kept
+
+An account's encoding is fixed by old checkpoints, so bars are a new last part of the snapshot, present only once there is one or a new listing. Old logs lead to their old bytes.
+The suspension has a new tag, because an order that 3.0.0's command signs says that open auctions are left alone.
+
+## Wrong guesses
+
+- I gave `Bidders` a growing list of barred accounts, for the book to follow. The book groups by key and needed none, so it went.
+- The first version threw when the account had been enrolled after an unsettled auction's close entry, whose frozen bidders lack it. That would have stopped every
+  validator at the same block. The ledger's model test found it in 10 of 40 seeds.
+
+**Tests.** `BarsTest` and `LedgerModelTest` for the ledger, `HeldBarsTest` and `LostQuorumTest` for outages, and `RevocationTest` for the thief.
