@@ -8,6 +8,8 @@ import { execFile } from "node:child_process";
 import { existsSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { promisify } from "node:util";
+import type { Form, Outcome } from "../src/desk/api.ts";
+import { confirmed } from "../src/desk/instructions.ts";
 import { Market } from "../test/market.ts";
 
 const [validators = "21", seconds = "75"] = process.argv.slice(2);
@@ -74,26 +76,25 @@ async function commandLine() {
   }
 }
 
-/** The page's two requests: the preview, and what it confirms. */
+/** The page's three requests: the file, its preview, and what that confirms. */
 async function desk(auction: string) {
   const address = new URL(await market.desk("desk"));
   const post = async (route: string, body: string) => {
-    const headers = { authorization: `Bearer ${address.hash.slice(1)}`, origin: address.origin };
-    const reply = await fetch(`${address.origin}/api/auctions/${auction}/${route}`, { method: "POST", headers, body });
+    const headers = { authorization: `Bearer ${address.hash.slice(1)}` };
+    const reply = await fetch(`${address.origin}/api/${route}`, { method: "POST", headers, body });
     assert.equal(reply.status, 200);
     return reply.json();
   };
-  const change = async (preview: string, route: string, amount: number) => {
-    const { changes } = await post(`${preview}?name=bids.csv`, rows(ROWS, amount).join("\n"));
-    await post(route, JSON.stringify({ changes }));
+  const give = async (kind: Form["kind"], amount: number) => {
+    const form = await post(`files/${kind}`, rows(ROWS, amount).join("\n"));
+    const plan = await post(`auctions/${auction}/plan`, JSON.stringify(form));
+    const sent = confirmed({ form, plan, overrides: false });
+    const outcome: Outcome = await post(`auctions/${auction}/send`, JSON.stringify(sent));
+    assert.equal(outcome.rows.filter(({ verdict }) => verdict === "done").length, ROWS);
   };
-  const { bids } = await post("preview-file?name=bids.csv", rows(ROWS, 100).join("\n"));
-  await post(
-    "place",
-    JSON.stringify({ wishes: bids.map(({ wish }: { wish: object }) => wish), beside: [], oldCopy: false }),
-  );
-  await timed("desk, re-price 10,000", () => change("preview-replacing", "replace-all", 90));
-  await timed("desk, withdraw 10,000", () => change("preview-withdrawing", "withdraw-all", 90));
+  await give("place", 100);
+  await timed("desk, re-price 10,000", () => give("replace", 90));
+  await timed("desk, withdraw 10,000", () => give("withdraw", 90));
   expected.set("desk", [0, 90]);
 }
 

@@ -9,7 +9,7 @@ import { pinned } from "../src/client/pinned.ts";
 import { Auctions } from "../src/client/records.ts";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
-import { PHONE, row, see } from "./pages.ts";
+import { PHONE, row, see, upload } from "./pages.ts";
 
 const RIVALS = ["solar", "wind", "tidal"];
 const LOTS = ["north,1000,5000,,", "coast,1000,5000,100,4000", "valley,3000,5000,,"];
@@ -23,9 +23,7 @@ let tomorrow: Hex;
 const press = (name: string | RegExp) => desk.getByRole("button", { name, exact: true }).click();
 const fitsWidth = (page: Page) => page.evaluate(() => document.documentElement.scrollWidth <= innerWidth);
 
-async function upload(...lines: string[]) {
-  await desk.getByLabel("Drop a CSV").setInputFiles(market.file("bids.csv", lines));
-}
+const choose = (...lines: string[]) => upload(desk, market.file("bids.csv", lines));
 
 async function rivalBids(account: string, lot: number, amountCents: bigint) {
   const entry = market.sealer(today, account).bid({ lot, amountCents, depositCents: 500_000n });
@@ -80,7 +78,7 @@ afterEach(() => assert.deepEqual(market.faults.splice(0), []));
 after(() => market.close());
 
 test("the desk refuses a spreadsheet with a mistake, and says where it is", async () => {
-  await upload("lot;amount", "north;1.200,50", "south;900");
+  await choose("lot;amount", "north;1.200,50", "south;900");
   await see(desk, "row 3, column lot: tomorrow has no lot south");
   await see(desk, "You have no bids in this auction.");
 });
@@ -88,7 +86,7 @@ test("the desk refuses a spreadsheet with a mistake, and says where it is", asyn
 test("the desk previews a spreadsheet, sends it once, and shows its text as text", async () => {
   const markup = "<img src=x onerror=alert(1)>";
   for (const outcome of ["verified receipt: 2 of 2 bids", "not placed twice: 2"]) {
-    await upload("Lot;Amount;Reference", `north;1.200,50;${markup}`, "coast;1100;");
+    await choose("Lot;Amount;Reference", `north;1.200,50;${markup}`, "coast;1100;");
     await press("Seal and send 2 bids");
     await see(desk, outcome);
   }
@@ -102,7 +100,8 @@ test("the desk replaces and withdraws, and asks before a price outside the range
   await press(/Change the bid .* on coast/);
   await desk.getByLabel("New amount").fill("4500");
   await press("Replace");
-  await press("I mean it");
+  await desk.getByLabel("I mean it").check();
+  await press("Re-price 1 bid");
   await row(desk, "1,100.00", "Replaced").waitFor();
   await row(desk, "4,500.00", "Sealed").waitFor();
   await press(/Change the bid .* on north/);

@@ -30,7 +30,7 @@ test("a refusal at the close stays on the page, and so does a preview that was n
     const brief = await market.list(name, close, LOTS);
     const [late, idle] = await Promise.all([market.openAt(brief, address), market.openAt(brief, address)]);
     await Promise.all([type(late, "north", "1500"), type(idle, "south", "1500")]);
-    await late.route("**/place?*", async (route) => {
+    await late.route("**/send", async (route) => {
       await late.waitForTimeout(Date.parse(close) - Date.now());
       await route.continue();
     });
@@ -49,7 +49,7 @@ test("asking too late for the amount that stands is not said to have a receipt",
     const auction = await market.list(name, close, LOTS);
     await place("hydro", auction, "north", "1500");
     const desk = await market.openAt(auction, address);
-    await desk.route("**/replace?*", async (route) => {
+    await desk.route("**/send", async (route) => {
       await desk.waitForTimeout(Date.parse(close) - Date.now());
       await route.continue();
     });
@@ -58,21 +58,21 @@ test("asking too late for the amount that stands is not said to have a receipt",
     await press(desk, "Replace");
     return desk;
   });
-  assert.match(await desk.locator(".answer").first().innerText(), /auction had closed|has closed/);
+  assert.match(await desk.getByRole("alert").first().innerText(), /has closed/);
 });
 
-test("a desk on an old copy of the folder says what it lacks, and all that was won", async () => {
+test("a desk on an old copy of the folder shows every bid, and all that was won", async () => {
   const desk = await beforeClose("copied", 35, async (name, close) => {
     const auction = await market.list(name, close, LOTS);
     await place("solar", auction, "north", "1100");
     const copy = market.backUp("solar");
     await place("solar", auction, "south", "1200");
     const desk = await market.openAt(auction, await market.desk(copy));
-    await see(desk, "1 bid in this auction that this folder does not have, on south");
+    await row(desk, "south", "1,200.00", "Sealed").waitFor();
     return desk;
   });
   await see(desk, "You won 2 lots and were charged 2,300.00");
-  await row(desk, "south", "1,200.00").waitFor();
+  await row(desk, "south", "1,200.00", "Won").waitFor();
 });
 
 test("an auction that was archived before the desk looked shows its bids, and which won", async () => {

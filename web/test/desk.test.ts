@@ -1,10 +1,24 @@
-/** The desk on a bad day: outages, slips, a postponement and an old folder. */
+/** The desk on a bad day: slips, odd names, a bare key and a lost quorum. */
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
-import { button, change, choice, PHONE, press, row, see, type } from "./pages.ts";
+import {
+  button,
+  change,
+  drop,
+  NEW_AMOUNTS,
+  PHONE,
+  press,
+  replace,
+  row,
+  see,
+  type,
+  upload,
+  WITHDRAWALS,
+  withdraw,
+} from "./pages.ts";
 
 const LONG = "W".repeat(64);
 const ODD = ["<b>x</b>", "DE-LU>FR 00:00-01:00", "a/b#?%&", "__proto__", "Tromsø"];
@@ -19,11 +33,10 @@ let second: Hex;
 
 const openAt = (auction: Hex, at = address) => market.openAt(auction, at);
 
-const upload = (page: Page, ...lines: string[]) =>
-  page.getByLabel("Drop a CSV").setInputFiles(market.file("bids.csv", ["lot,amount", ...lines]));
+const bids = (...lines: string[]) => market.file("bids.csv", ["lot,amount", ...lines]);
 
 async function send(page: Page, ...lines: string[]) {
-  await upload(page, ...lines);
+  await upload(page, bids(...lines));
   await press(page, /Seal and send/);
   await see(page, `verified receipt: ${lines.length} of`);
 }
@@ -66,26 +79,46 @@ test("between two open auctions the desk asks, keeps the choice over a reload, a
 test("'I mean it' does not cover an amount that was edited after the warning", async () => {
   const desk = await openAt(second);
   await type(desk, "south", "4100");
-  await button(desk, "I mean it").waitFor();
-  await desk.getByLabel("Amount", { exact: true }).fill("4900");
-  await button(desk, "I mean it").waitFor({ state: "detached", ...PROMPTLY });
+  await desk.getByLabel("I mean it").check();
+  await press(desk, "Cancel");
+  await type(desk, "south", "4900");
+  await row(desk, "4,900.00", "Outside the range").waitFor();
+  assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
+  await press(desk, "Cancel");
 
-  await change(desk, "north");
-  await desk.getByLabel("New amount").fill("4100");
-  await press(desk, "Replace");
-  await button(desk, "I mean it").waitFor();
-  await desk.getByLabel("New amount").fill("4900");
-  await button(desk, "I mean it").waitFor({ state: "detached", ...PROMPTLY });
-  await press(desk, "Replace");
+  await replace(desk, "north", "4900");
   await see(desk, "4900.00 is outside the lot's range");
-  await press(desk, "I mean it");
+  assert.ok(await button(desk, "Re-price 1 bid").isDisabled());
+  await desk.getByLabel("I mean it").check();
+  await press(desk, "Re-price 1 bid");
   await see(desk, "The replacement at 4,900.00 on north in second has a verified receipt");
+});
+
+test("'I mean it' is not offered beside a fault that it cannot allow", async () => {
+  const desk = await openAt(second);
+  await upload(desk, bids("south,4500", "nowhere,1200"));
+  await see(desk, "has no lot nowhere");
+  assert.equal(await desk.getByText("I mean it").count(), 0);
+});
+
+test("'I mean it' for an amount does not cover a deposit that gives another away", async () => {
+  const desk = await openAt(second);
+  await upload(desk, market.file("bids.csv", ["lot,amount,deposit", "south,4500,", "west,1234.50,1234.51"]));
+  await desk.getByLabel("send these amounts").check();
+  await row(desk, "west", "Deposit shows the amount").waitFor();
+  assert.ok(await button(desk, "Seal and send 2 bids").isDisabled());
+});
+
+test("a file with a price beside the amount is refused", async () => {
+  const desk = await openAt(second);
+  await upload(desk, market.file("bids.csv", ["lot,amount,price", "south,250,1340.00"]));
+  await see(desk, 'it has the column "price"');
 });
 
 test("a corrected file is not called new, and both amounts stand only if the trader asks", async () => {
   const desk = await openAt(second);
   await send(desk, "east,3100");
-  await upload(desk, "east,1300");
+  await upload(desk, bids("east,1300"));
   await row(desk, "1,300.00", "Beside your 3,100.00").waitFor();
   assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
   await desk.getByLabel("I want both to stand").check();
@@ -115,82 +148,79 @@ test("names stay text, a long one hides nothing, and a file's error comes into v
     assert.equal(await page.locator("b").count(), 0);
   }
 
+  assert.ok(await isInView(desk.getByText("or choose one"), "across"));
+
   await desk.locator("footer").scrollIntoViewIfNeeded();
-  await upload(desk, "nowhere,1200");
+  await upload(desk, bids("nowhere,1200"));
   const error = desk.getByRole("alert").filter({ hasText: "has no lot nowhere" });
   await error.waitFor();
   assert.ok(await isInView(error, "down"));
 });
 
-test("after a postponement the desk stops counting, and leads to the new listing with the old bids", async () => {
-  const storm = await market.list("storm", "+1h", LOTS);
-  const desk = await openAt(storm);
-  await send(desk, "north,1500", "south,1600");
-  // Past the look that follows every change.
-  await desk.waitForTimeout(3_000);
-  await market.gavel("exchange", "postpone", "storm.csv", "--name", "storm", "--close", "+2h", "--reason", "Gale");
-  await row(desk, "north", "Cancelled").waitFor(PROMPTLY);
-  assert.doesNotMatch(await desk.locator("main").innerText(), /Sealed|00:5\d:\d\d/);
-  await button(desk, "Go to the new listing").click(PROMPTLY);
-  await press(desk, "Preview them again");
-  await press(desk, "Seal and send 2 bids");
-  await row(desk, "south", "1,600.00", "Sealed").waitFor();
-  assert.equal(await choice(desk).inputValue(), (await market.client.auction("storm")).id);
-});
-
-test("a desk on an old copy withdraws a bid that the copy lacks", async () => {
-  const auction = await market.list("lacking", "+1h", LOTS);
-  const copy = market.backUp("solar");
-  await market.bid("solar", auction, "place", "south", "1200");
-  const desk = await openAt(auction, await market.desk(copy));
-  await see(desk, "1 bid in this auction that this folder does not have, on south");
-  desk.on("dialog", (question) => question.accept());
-  await press(desk, "Withdraw the bid on south");
-  await see(desk, "Withdrawn in lacking, with a verified receipt: 1 of 1 bid");
-  await market.gavel("exchange", "cancel", "lacking", "--reason", "Done");
+test("a desk with a bare key shows the account's bids with their amounts, and changes them", async () => {
+  const auction = await market.list("bare", "+1h", LOTS);
+  await market.bid("solar", auction, "send", bids("north,1300", "south,1200"));
+  const desk = await openAt(auction, await market.desk(market.bareKey("solar")));
+  await row(desk, "north", "1,300.00", "Sealed").waitFor();
+  await replace(desk, "north", "1100");
+  await see(desk, "The replacement at 1,100.00 on north in bare has a verified receipt");
+  await withdraw(desk, "south");
+  await see(desk, "The withdrawal of 1,200.00 on south in bare has a verified receipt");
+  assert.deepEqual(await market.standing("solar", auction), ["north 1100.00"]);
+  await market.gavel("exchange", "cancel", "bare", "--reason", "Done");
 });
 
 test("the desk re-prices and withdraws from a file, after a preview", async () => {
   const desk = await openAt(await market.list("repriced", "+1h", LOTS));
-  const choose = (label: string, ...lines: string[]) =>
-    desk.getByLabel(label).setInputFiles(market.file("changes.csv", lines));
+  const choose = (holds: string, ...lines: string[]) => upload(desk, market.file("changes.csv", lines), holds);
   await send(desk, "north,1900", "south,1800");
-  await choose("Re-price from a file", "lot;amount", "north;1500", "east;1500");
+  await row(desk, "south", "Sealed").waitFor();
+  await choose(NEW_AMOUNTS, "lot;amount", "north;1500", "east;1500");
   await see(desk, "row 3: no bid has");
-  await choose("Re-price from a file", "lot;amount", "north;1.500,50", "south;4500");
-  await press(desk, "I mean it");
+  await choose(NEW_AMOUNTS, "lot;amount", "north;1.500,50", "south;4500");
+  await desk.getByLabel("I mean it").check();
   await row(desk, "1,900.00", "1,500.50").waitFor();
   await press(desk, "Re-price 2 bids");
   await see(desk, "Re-priced in repriced, with a verified receipt: 2 of 2 bids");
-  await choose("Withdraw from a file", "lot", "south");
+  await choose(WITHDRAWALS, "lot", "south");
   await press(desk, "Withdraw 1 bid");
   await row(desk, "4,500.00", "Withdrawn").waitFor();
   await row(desk, "1,500.50", "Sealed").waitFor();
+
+  // Wherever a file lands, the desk asks what it holds.
+  await drop(desk, "prices.csv", "lot,amount", "north,1400");
+  await press(desk, NEW_AMOUNTS);
+  await press(desk, "Re-price 1 bid");
+  await see(desk, "The replacement at 1,400.00 on north");
   await market.gavel("exchange", "cancel", "repriced", "--reason", "Done");
 });
 
-test("without a quorum the desk says so, tells a pending change from a lost bid, and sends both again", async () => {
+test("without a quorum the desk says so, goes on taking instructions, and sends them again", async () => {
   const desk = await openAt(first);
-  await send(desk, "north,1900");
+  await send(desk, "north,1900", "east,1800");
   (await market.freezer([3, 4]))("SIGKILL");
   await desk.getByText("lost their quorum").waitFor(PROMPTLY);
 
-  await change(desk, "north");
-  await press(desk, "Withdraw");
-  await see(desk, "Closing this does not stop it");
-  assert.equal(await button(desk, "Keep it").count(), 0);
-  await press(desk, "Close");
+  await withdraw(desk, "north");
   await row(desk, "north", "Sealed, withdrawal pending").waitFor();
   await see(desk, "may still win at its old amount");
   await type(desk, "south", "1200");
   await press(desk, "Seal and send 1 bid");
-  // By now both requests have given up, so only the desk itself can send them again.
-  await see(desk, "No receipt yet: 1");
   await row(desk, "south", "No receipt yet").waitFor();
+  // Both are still on their way, which holds up neither the form nor a file.
+  assert.equal(await desk.getByRole("progressbar").count(), 2);
+  assert.ok(await button(desk, "Preview").isVisible());
+  await drop(desk, "prices.csv", "lot,amount", "east,1700");
+  await press(desk, NEW_AMOUNTS);
+  await press(desk, "Re-price 1 bid");
+  await row(desk, "east", "1,800.00", "1,700.00", "replacement pending").waitFor();
+  // Once the requests have given up, only the desk itself can send them again.
+  await desk.getByText("No receipt yet: 1").nth(2).waitFor();
 
   await market.gavel("cluster", "up");
   await row(desk, "north", "Withdrawn").waitFor();
   await row(desk, "south", "Sealed").waitFor();
-  await see(desk, "verified receipt: 1 of 1 bid");
+  await row(desk, "east", "1,800.00", "Replaced").waitFor();
+  await desk.getByText("No receipt yet").first().waitFor({ state: "detached" });
   await desk.getByText("lost their quorum").waitFor({ state: "detached" });
 });

@@ -94,6 +94,24 @@ export class Market {
     return copy;
   }
 
+  /** A folder with nothing but the account's name and first key. */
+  bareKey(account: string): string {
+    const bare = mkdtempSync(join(this.dir, "bare-"));
+    for (const file of ["account.json", "key-1.json"]) {
+      cpSync(join(this.dir, account, file), join(bare, file));
+    }
+    return bare;
+  }
+
+  /** The lots and amounts of the bids that count or may, sorted. */
+  async standing(folder: string, auction: Hex): Promise<string[]> {
+    const bids: Record<string, string>[] = JSON.parse(await this.bid(folder, auction, "list", "--json"));
+    return bids
+      .filter(({ state }) => state === "acknowledged" || state === "unconfirmed")
+      .map(({ lot, amount }) => `${lot} ${amount}`)
+      .sort();
+  }
+
   async killDesk(account: string): Promise<void> {
     const desk = this.desks.findLast(({ folder }) => folder === account);
     assert.ok(desk);

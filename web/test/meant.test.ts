@@ -1,212 +1,138 @@
-/** The desk sends what the trader last meant and nothing else, while other commands, copies and listings come between. */
+/** The desk sends what the trader last meant and nothing else, while other commands and machines come between. */
 import assert from "node:assert/strict";
 import { utimesSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
-import type { Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
-import { button, press, row, see, type } from "./pages.ts";
+import { button, change, NEW_AMOUNTS, NEW_BIDS, press, row, see, type, upload, WITHDRAWALS } from "./pages.ts";
 
 const LOTS = ["north", "south", "east", "west"].map((lot) => `${lot},1000,5000,100,4000`);
 
 const market = new Market();
 let address: string;
 
-const choose = (page: Page, label: string, ...lines: string[]) =>
-  page.getByLabel(label).setInputFiles(market.file("chosen.csv", ["lot,amount", ...lines]));
+const bids = (...lines: string[]) => market.file("bids.csv", ["lot,amount", ...lines]);
+const send = (folder: string, auction: Hex, ...lines: string[]) => market.bid(folder, auction, "send", bids(...lines));
+const standing = (auction: Hex) => market.standing("hydro", auction);
 
-const send = (folder: string, auction: Hex, ...lines: string[]) =>
-  market.bid(folder, auction, "send", market.file("sent.csv", ["lot,amount", ...lines]));
-
-/** Those whose amounts the folder has. */
-async function standing(folder: string, auction: Hex): Promise<string[]> {
-  const bids: Record<string, string>[] = JSON.parse(await market.bid(folder, auction, "list", "--json"));
-  return bids
-    .filter(({ state, amount }) => amount && (state === "acknowledged" || state === "unconfirmed"))
-    .map(({ lot, amount }) => `${lot} ${amount}`)
-    .sort();
-}
-
-async function postpone(name: string, hours: number, lots = LOTS): Promise<Hex> {
-  const file = market.file("again.csv", ["lot,reserve,deposit,lowest,highest", ...lots]);
-  await market.gavel("exchange", "postpone", file, "--name", name, "--close", `+${hours}h`, "--reason", `By ${hours}`);
-  return (await market.client.auction(name)).id;
+/** Lists an auction in which the account has these bids, and opens the desk there. */
+async function deskWith(name: string, ...lines: string[]) {
+  const auction = await market.list(name, "+1h", LOTS);
+  await send("hydro", auction, ...lines);
+  const desk = await market.openAt(auction, address);
+  await row(desk, "Sealed").first().waitFor();
+  return { auction, desk };
 }
 
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4");
-  await market.enrol(["hydro", "solar"], "1000000");
+  await market.enrol(["hydro"], "1000000");
   address = await market.desk("hydro");
 });
 
 afterEach(() => market.endTest());
 after(() => market.close());
 
-test("a re-price makes only the changes that its preview showed, from the amounts that it showed", async () => {
-  const auction = await market.list("priced", "+1h", LOTS);
-  await send("hydro", auction, "north,2800", "south,1400");
-  const desk = await market.openAt(auction, address);
-  await choose(desk, "Re-price from a file", "north,2800", "south,1450");
+test("a re-price leaves out a bid that has changed since the preview, and sends the rest", async () => {
+  const { auction, desk } = await deskWith("priced", "north,2800", "south,1400");
+  await upload(desk, bids("north,2800", "south,1450"), NEW_AMOUNTS);
   await row(desk, "1,400.00", "1,450.00").waitFor();
   await market.bid("hydro", auction, "replace", "north", "700");
   await press(desk, "Re-price 2 bids");
-  await see(desk, /preview did not show|verified receipt:/);
-  assert.deepEqual(await standing("hydro", auction), ["north 700.00", "south 1400.00"]);
+  await see(desk, "Left out: 1");
+  assert.deepEqual(await standing(auction), ["north 700.00", "south 1450.00"]);
+
+  // A script that never stops cannot keep the trader from having the last word.
+  await press(desk, "Preview those left out");
   await row(desk, "700.00", "2,800.00").waitFor();
-  await press(desk, "Re-price 2 bids");
-  await see(desk, "Re-priced in priced");
-  assert.deepEqual(await standing("hydro", auction), ["north 2800.00", "south 1450.00"]);
-
-  await choose(desk, "Re-price from a file", "south,1300");
-  await row(desk, "1,450.00", "1,300.00").waitFor();
-  await market.bid("hydro", auction, "replace", "south", "600");
+  await see(desk, "even if the bids change before you send them");
+  await market.bid("hydro", auction, "replace", "north", "701");
   await press(desk, "Re-price 1 bid");
-  await see(desk, "the bid on south has a change that the preview did not show");
-  assert.deepEqual(await standing("hydro", auction), ["north 2800.00", "south 600.00"]);
-
-  await row(desk, "600.00", "1,300.00").waitFor();
-  await press(desk, "Re-price 1 bid");
-  await row(desk, "1,300.00", "Sealed").waitFor();
+  await see(desk, "The replacement at 2,800.00 on north");
+  assert.deepEqual(await standing(auction), ["north 2800.00", "south 1450.00"]);
 });
 
-test("an unchanged row does not bring back a bid that another copy has withdrawn since the preview", async () => {
-  const auction = await market.list("revived", "+1h", LOTS);
-  await send("hydro", auction, "north,2800", "south,1400");
-  const copy = market.backUp("hydro");
-  const desk = await market.openAt(auction, address);
-  await desk.route("**/api/pulse?*", (route) => route.abort());
-  await choose(desk, "Re-price from a file", "north,2800", "south,1450");
-  const shown = await desk.getByLabel("Confirm the changes").innerText();
-  await market.bid(copy, auction, "withdraw", "north");
+test("an unchanged row does not bring back a bid that another machine has withdrawn since the preview", async () => {
+  const { auction, desk } = await deskWith("revived", "north,2800", "south,1400");
+  await desk.route("**/pulse", (route) => route.abort());
+  await upload(desk, bids("north,2800", "south,1450"), NEW_AMOUNTS);
+  await row(desk, "north", "Same amount").waitFor();
+  await market.bid(market.bareKey("hydro"), auction, "withdraw", "north");
   await press(desk, "Re-price 2 bids");
-  await see(desk, /preview did not show|verified receipt:/);
-  assert.deepEqual(await standing("hydro", auction), ["south 1400.00"]);
-  await see(desk, "row 2: the bid is withdrawn");
-  assert.equal(await button(desk, "Re-price 2 bids").count(), 0);
-  assert.match(shown, /Rows that change nothing are sent too/);
-  await market.gavel("exchange", "cancel", "revived", "--reason", "Done");
+  await see(desk, "Left out: 1");
+  assert.deepEqual(await standing(auction), ["south 1450.00"]);
+  assert.equal(await button(desk, "Preview those left out").count(), 0);
 });
 
-test("a row that was shown as withdrawn already does not take out a bid that has come back since", async () => {
-  const auction = await market.list("back", "+1h", LOTS);
-  await send("hydro", auction, "north,2800", "south,1400");
-  const copy = market.backUp("hydro");
-  await market.bid("hydro", auction, "withdraw", "north");
-  const desk = await market.openAt(auction, address);
-  await choose(desk, "Withdraw from a file", "north,", "south,");
-  await row(desk, "north", "Given before").waitFor();
-  await market.bid(copy, auction, "replace", "north", "900");
-  await press(desk, "Withdraw 2 bids");
-  await see(desk, /preview did not show|verified receipt:/);
-  assert.deepEqual(await standing(copy, auction), ["north 900.00", "south 1400.00"]);
-  await row(desk, "north", "Not in this folder", "Withdrawn").waitFor();
+test("a file of withdrawals takes its bids out, whatever they have become since the preview", async () => {
+  const { auction, desk } = await deskWith("gone", "north,2800", "south,1400", "east,1500");
+  await upload(desk, bids("north,", "south,"), WITHDRAWALS);
+  await see(desk, "Check before you send");
+  await market.bid(market.bareKey("hydro"), auction, "replace", "north", "900");
   await press(desk, "Withdraw 2 bids");
   await see(desk, "verified receipt: 2 of 2 bids");
-  assert.deepEqual(await standing(copy, auction), []);
-  await market.gavel("exchange", "cancel", "back", "--reason", "Done");
+  assert.deepEqual(await standing(auction), ["east 1500.00"]);
 });
 
-test("an open desk shows within seconds what another copy does", async () => {
-  const auction = await market.list("watched", "+1h", LOTS);
-  await send("hydro", auction, "north,2800");
-  const copy = market.backUp("hydro");
-  await market.bid(copy, auction, "place", "south", "1400");
-  const desk = await market.openAt(auction, address);
-  await see(desk, "Bids that this folder does not have");
-  await market.bid(copy, auction, "withdraw", "north");
-  // The page's own comparisons are at least 45 s apart.
-  await row(desk, "2,800.00", "Withdrawn").waitFor({ timeout: 30_000 });
-  await market.gavel("exchange", "cancel", "watched", "--reason", "Done");
+test("an open desk shows within seconds what another machine does, in its dialog too", async () => {
+  const { auction, desk } = await deskWith("watched", "north,2800");
+  await change(desk, "north");
+  await see(desk, "Your bid of 2,800.00 on north");
+  await market.bid(market.bareKey("hydro"), auction, "replace", "north", "1210");
+  // The page's own reads are at least 45 s apart.
+  await desk.getByText("Your bid of 1,210.00 on north").waitFor({ timeout: 30_000 });
+  await press(desk, "Withdraw");
+  await see(desk, "The withdrawal of 1,210.00 on north");
 });
 
 test("a file that was saved again after it was chosen is not blamed on the desk", async () => {
-  const desk = await market.openAt(await market.list("edited", "+1h", LOTS), address);
-  await choose(desk, "Drop a CSV", "north,4400");
-  await button(desk, "I mean it").waitFor();
-  utimesSync(market.file("chosen.csv", ["lot,amount", "north,440"]), 1, 1);
-  await press(desk, "I mean it");
+  const { desk } = await deskWith("edited", "south,1400");
+  await desk.getByLabel("Drop a CSV").setInputFiles(bids("north,4400"));
+  await see(desk, "What is in");
+  utimesSync(bids("north,440"), 1, 1);
+  await press(desk, NEW_BIDS);
   assert.match(await desk.getByText(/not running|Choose it again/).innerText(), /The file has changed/);
-  await market.gavel("exchange", "cancel", "edited", "--reason", "Done");
 });
 
 test("consent to a second bid covers only the bids that the preview warned of", async () => {
-  const auction = await market.list("beside", "+1h", LOTS);
-  await send("hydro", auction, "north,1400");
-  const desk = await market.openAt(auction, address);
-  await choose(desk, "Drop a CSV", "north,1500", "west,1600");
+  const { auction, desk } = await deskWith("beside", "north,1400");
+  await upload(desk, bids("north,1500", "west,1600"));
   await desk.getByLabel("I want both to stand").check();
   await market.bid("hydro", auction, "place", "west", "2700");
   await press(desk, "Seal and send 2 bids");
-  await see(desk, /since the preview|verified receipt:/);
-  assert.deepEqual(await standing("hydro", auction), ["north 1400.00", "west 2700.00"]);
+  await see(desk, "Nothing was sent");
+  assert.deepEqual(await standing(auction), ["north 1400.00", "west 2700.00"]);
+  await row(desk, "west", "Beside your 2,700.00").waitFor();
 });
 
-test("'I mean it' for a price does not cover an old folder, and another copy's bid needs its own consent", async () => {
-  const auction = await market.list("forced", "+1h", LOTS);
-  const copy = market.backUp("hydro");
-  const desk = await market.openAt(auction, address);
+test("'I mean it' for a price does not cover a bid that another machine has placed on the lot since", async () => {
+  const { auction, desk } = await deskWith("forced", "south,1400");
   await type(desk, "north", "4400");
-  await press(desk, "I mean it");
-  await see(desk, "Check before you send");
-  await send(copy, auction, "east,1400");
+  await desk.getByLabel("I mean it").check();
+  await send(market.bareKey("hydro"), auction, "north,1400");
   await press(desk, "Seal and send 1 bid");
-  await see(desk, /it is an old copy|verified receipt:/);
-  assert.deepEqual(await standing("hydro", auction), []);
-
-  await press(desk, "Cancel");
-  await type(desk, "east", "1500");
-  await press(desk, "I mean it");
-  await row(desk, "1,500.00", "Beside a bid from another copy").waitFor();
+  await row(desk, "4,400.00", "Beside your 1,400.00").waitFor();
+  assert.deepEqual(await standing(auction), ["north 1400.00", "south 1400.00"]);
+  await desk.getByLabel("I mean it").check();
   assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
   await desk.getByLabel("I want both to stand").check();
   await press(desk, "Seal and send 1 bid");
   await see(desk, "verified receipt: 1 of 1 bid");
 });
 
-test("standing bids are offered after two postponements, a dropped lot and a bid on another lot", async () => {
-  const first = await market.list("twice", "+1h", LOTS);
-  await send("hydro", first, "north,1400", "south,1500", "west,1600");
-  const desk = await market.openAt(first, address);
-  await postpone("twice", 2);
-  const third = await postpone("twice", 3, LOTS.slice(0, 3));
-  await market.bid("hydro", third, "place", "east", "1700");
-  await desk.reload();
-  await press(desk, "Go to the new listing");
-  await row(desk, "west", "1,600.00", "has no lot west").waitFor();
-  await press(desk, "Preview them again");
-  await press(desk, "Seal and send 2 bids");
-  await see(desk, "verified receipt: 2 of 2 bids");
-  assert.deepEqual(await standing("hydro", third), ["east 1700.00", "north 1400.00", "south 1500.00"]);
-  await button(desk, "Preview them again").waitFor({ state: "detached" });
-});
-
-test("bids that were passed over after one postponement can still be placed after the next", async () => {
-  await send("hydro", await market.list("passed", "+1h", LOTS), "north,1400");
-  await send("hydro", await postpone("passed", 2), "south,1500");
-  const third = await postpone("passed", 3);
-  const desk = await market.openAt(third, address);
-  await row(desk, "north", "1,400.00", "earlier postponement").waitFor();
-  await press(desk, "Preview with those left out");
-  await press(desk, "Seal and send 2 bids");
-  await see(desk, "verified receipt: 2 of 2 bids");
-  assert.deepEqual(await standing("hydro", third), ["north 1400.00", "south 1500.00"]);
-});
-
-test("after a postponement an old folder offers nothing that another copy changed, and names what it lacks", async () => {
-  const first = await market.list("restored", "+1h", LOTS);
-  await send("solar", first, "north,2400", "south,2500", "east,2600");
-  const copy = market.backUp("solar");
-  await market.bid("solar", first, "replace", "north", "1100");
-  await market.bid("solar", first, "withdraw", "south");
-  const second = await postpone("restored", 2);
-  const desk = await market.open(await market.desk(copy));
-  await desk.evaluate((id) => sessionStorage.setItem("auction", id), second);
-  await desk.reload();
-  await press(desk, "Preview them again");
-  await press(desk, /Seal and send/);
-  await see(desk, "verified receipt:");
-  assert.deepEqual(await standing(copy, second), ["east 2600.00"]);
-  await row(desk, "north", "another copy has the last word").waitFor();
+test("the desk says by how much the deposits exceed the funds", async () => {
+  const auction = await market.list("short", "+1h", LOTS);
+  await market.enrol(["short"], "6000");
+  await send("short", auction, "north,1400");
+  // The plain client makes no check of the funds.
+  const entry = market.sealer(auction, "short").bid({ lot: 1, amountCents: 150_000n, depositCents: 500_000n });
+  assert.equal((await market.client.place(entry)).type, "acknowledged");
+  const desk = await market.openAt(auction, await market.desk("short"));
+  const alert = desk.getByRole("alert").filter({ hasText: /exceed.*4,?000\.00|4,?000\.00.*(exceed|more than)/ });
+  await alert.waitFor();
+  await change(desk, "south");
+  await press(desk, "Withdraw");
+  await alert.waitFor({ state: "detached" });
 });
 
 test("the page warns of funds that a cluster has handed over", async () => {

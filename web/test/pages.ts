@@ -18,3 +18,40 @@ export async function type(page: Page, lot: string, amount: string) {
   await page.getByLabel("Amount", { exact: true }).fill(amount);
   await press(page, "Preview");
 }
+
+/** What the desk may be told that a file holds. */
+export const [NEW_BIDS, NEW_AMOUNTS, WITHDRAWALS] = ["New bids", "New amounts for my bids", "Bids to withdraw"];
+
+/** Chooses a file at the desk, which asks what it holds unless the account has no bids. */
+export async function upload(page: Page, file: string, holds = NEW_BIDS) {
+  await page.getByLabel("Drop a CSV").setInputFiles(file);
+  const question = page.getByText("What is in");
+  await question.or(page.getByLabel("Confirm")).or(page.getByText("Nothing was sent")).first().waitFor();
+  if (await question.isVisible()) {
+    await press(page, holds);
+  }
+}
+
+/** Drops a file of CSV on the page, but on none of its fields. */
+export const drop = (page: Page, name: string, ...lines: string[]) =>
+  page.locator("h1").evaluate(
+    (heading, { name, text }) => {
+      const dataTransfer = new DataTransfer();
+      dataTransfer.items.add(new File([text], name));
+      heading.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
+    },
+    { name, text: lines.join("\n") },
+  );
+
+export async function replace(page: Page, lot: string, amount: string) {
+  await change(page, lot);
+  await page.getByLabel("New amount").fill(amount);
+  await press(page, "Replace");
+}
+
+export async function withdraw(page: Page, lot: string) {
+  await change(page, lot);
+  await press(page, "Withdraw");
+}
+
+export const text = (page: Page) => page.locator("main").innerText();

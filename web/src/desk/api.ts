@@ -9,17 +9,7 @@ export interface Auction {
   reason?: string;
 }
 
-/** What the desk last heard, which it can tell without any validator. */
-export interface Heard {
-  account: string;
-  /** The validators' time. */
-  clockNs: string;
-  auctions: Auction[];
-  board: string;
-}
-
 export interface Funds {
-  suspended: boolean;
   free: string;
   held: string;
   charged: string;
@@ -28,15 +18,14 @@ export interface Funds {
 }
 
 export interface Overview {
-  heard: Heard;
-  funds: Funds;
-}
-
-export interface Wish {
-  lot: string;
-  amount: string;
-  deposit?: string;
-  reference: string;
+  account: string;
+  board: string;
+  auctions: Auction[];
+  /** The validators' time, once they have been heard. */
+  clockNs?: string;
+  funds?: Funds;
+  /** Why the cluster shows no funds to this key. */
+  refusal?: string;
 }
 
 export interface Pulse {
@@ -45,90 +34,88 @@ export interface Pulse {
   latest?: Auction;
 }
 
-export interface Planned {
-  wish: Wish;
-  deposit: string;
-  repeat: boolean;
-  /** The other standing bids on its lot. */
-  beside: OwnBid[];
-  besideUnknown: UnknownBid[];
-}
-
-export interface Preview {
-  bids: Planned[];
-  ignored: string[];
-  /** The folder lacks some of the account's entries. */
-  oldCopy: boolean;
-}
-
-export interface Placed {
-  bids: OwnBid[];
-  repeats: number;
-  /** Why the states of the repeats may be out of date. */
-  doubt?: string;
-}
-
-/** What a postponement has still to bring to the new listing. */
-export interface Offer {
-  unplaced: number;
-  /** One has a `remedy` if the trader can have it placed all the same. */
-  leftOut: { lot: string; amount?: string; reference: string; why: string; remedy?: string }[];
-}
-
 export interface OwnBid {
   slot: Hex;
   lot: string;
-  amount: string;
+  /** With the lot, it names the bid through all its changes. */
+  line: string;
+  amount?: string;
   deposit: string;
   reference: string;
-  state: "unconfirmed" | "refused" | "acknowledged" | "replaced" | "withdrawn" | "revealed" | "excluded";
+  state: "unconfirmed" | "refused" | "acknowledged" | "replaced" | "withdrawn" | "waiting" | "revealed" | "excluded";
   rank?: { stampNs: string };
-  refusal?: Reason;
   status?: RowStatus;
-  /** A change to it that is stored and has no receipt. */
-  pending?: "replacement" | "withdrawal";
-  changeRefusal?: Reason;
-  /** Why validators have so far not taken it or its pending change, which may yet count. */
-  objection?: Reason;
-}
-
-export interface Withdrawal {
-  /** Every form of the bid. */
-  bids: Hex[];
-  state: "pending" | "confirmed" | "failed";
   reason?: Reason;
+  /** A later instruction for it that has no receipt. */
+  change?: { withdrawal: boolean; amount?: string; failed: boolean; reason?: Reason };
+  remark?: string;
 }
 
-export interface Stored {
+export interface Caveats {
+  /** Why the states may be out of date. */
+  doubt?: string;
+  alerts: string[];
+  notes: string[];
+}
+
+export interface Statement {
   bids: OwnBid[];
-  /** The account's bids that its folder lacks. */
-  unknown: UnknownBid[];
-  remarks: {
-    withdrawals: Withdrawal[];
-    replaced: Hex[];
-    heldBack: Hex[];
-    retries: { slot: Hex; earlier: Hex }[];
-    /** The bids whose amount was asked for again, if that is not confirmed. */
-    unaffirmed: { slot: Hex; objection?: Reason }[];
-  };
+  /** The amounts that they had before. */
+  earlier: OwnBid[];
+  caveats: Caveats;
 }
 
-export type UnknownBid = Pick<OwnBid, "slot" | "lot" | "deposit" | "state">;
-
-export interface PlannedChange {
-  slot: Hex;
+export interface Row {
   lot: string;
-  reference: string;
-  from?: string;
-  /** A withdrawal has none. */
-  to?: string;
-  newDeposit?: string;
-  repeat: boolean;
+  amount?: string;
+  deposit?: string;
+  reference?: string;
+  line?: string;
+  slot?: string;
+  /** A replacement is left out unless this is still the bid's latest entry. */
+  ifLatest?: Hex;
 }
 
-export interface ChangePreview {
-  changes: PlannedChange[];
-  ignored: string[];
+/** One instruction. For `again` the rows are the bids to leave out. */
+export interface Form {
+  kind: "place" | "replace" | "withdraw" | "again";
+  rows: Row[];
+  /** The ids of the slips that the trader means. */
+  allow?: string[];
+}
+
+export interface Slip {
+  kind: "range" | "deposit" | "further" | "unread" | "old_key";
+  id: string;
+  message: string;
+}
+
+export interface Step {
+  action: "place" | "replace" | "keep" | "withdraw" | "repeat" | "pass_over" | "carry" | "leave_out";
+  lot: string;
+  line: string;
+  reference: string;
+  from?: OwnBid;
+  latest?: Hex;
+  amount?: string;
+  deposit: string;
+  beside: OwnBid[];
+  slips: Slip[];
+  whyLeftOut?: string;
+}
+
+export interface Plan {
+  steps: Step[];
+  mistakes: string[];
+  doubt?: string;
+}
+
+export type Verdict = "done" | "unconfirmed" | "refused" | "overridden" | "passed_over" | "waiting" | "left_out";
+
+export interface Outcome {
+  auction: Auction;
+  rows: { step: Step; verdict: Verdict; bid?: OwnBid; why?: string }[];
+  caveats: Caveats;
 }
 
 export interface Won {
@@ -137,27 +124,32 @@ export interface Won {
   price: string;
 }
 
-/** The cluster has said no, so asking again is no use. */
-export class Refusal extends Error {}
-
-/** Makes a refusal an answer, which ends the asking. */
-export const orRefusal = <T>(asked: Promise<T>) =>
-  asked.catch((error) => (error instanceof Refusal ? error : Promise.reject(error)));
-
-const REFUSED = 409;
-const UNDER_WAY = 202;
-const UNDER_WAY_MS = 200;
-
-export interface Sending {
+export interface Progress {
   done: number;
   total: number;
 }
 
-/** Whether it counts, or may. */
-export const stands = ({ state }: Pick<OwnBid, "state">) => state === "acknowledged" || state === "unconfirmed";
+const CAUSES = { 400: "mistake", 409: "refusal", 413: "mistake", 503: "outage" } as const;
 
-export const withdrawalsByBid = ({ remarks }: Stored) =>
-  new Map(remarks.withdrawals.flatMap((withdrawal) => withdrawal.bids.map((slot) => [slot, withdrawal] as const)));
+/** The desk has said no, so nothing was stored or sent. After any other error that is not known. */
+export class Declined extends Error {
+  constructor(
+    message: string,
+    readonly why: "mistake" | "refusal" | "outage",
+  ) {
+    super(message);
+  }
+}
+
+const UNDER_WAY = 202;
+const UNDER_WAY_MS = 200;
+
+/** Whether it counts, or may. */
+export const stands = ({ state }: OwnBid) => state === "acknowledged" || state === "unconfirmed";
+export const waits = ({ state }: OwnBid) => state === "waiting";
+
+export const nameOf = ({ lot, line }: { lot: string; line: string }): Row => ({ lot, line });
+export const isSameBid = (one: Row, other: Row) => one.lot === other.lot && one.line === other.line;
 
 export const cents = (money: string) => BigInt(money.replace(".", ""));
 
@@ -177,7 +169,7 @@ const contents = (file: Blob) =>
   });
 
 /** A browser has six connections to a host, and a question that waits for validators must not keep one from an instruction. */
-async function call<T>(path: string, body?: object): Promise<T> {
+async function call<T>(path: string, body?: object, onProgress?: (progress: Progress) => void): Promise<T> {
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${token()}`, prefer: "respond-async" },
@@ -189,48 +181,32 @@ async function call<T>(path: string, body?: object): Promise<T> {
   });
   const answer = await reply.json();
   if (reply.status === UNDER_WAY) {
+    onProgress?.(answer);
     await new Promise((resume) => setTimeout(resume, UNDER_WAY_MS));
-    return call(`answers/${answer.ticket}`);
+    return call(`answers/${answer.ticket}`, undefined, onProgress);
   }
   if (!reply.ok) {
-    throw new (reply.status === REFUSED ? Refusal : Error)(answer.detail);
+    const why = CAUSES[reply.status as keyof typeof CAUSES];
+    throw why ? new Declined(answer.detail, why) : new Error(answer.detail);
   }
   return answer;
 }
 
 export const overview = () => call<Overview>("overview");
-export const heard = () => call<Heard>("heard");
-export const pulse = (name: string) => call<Pulse>(`pulse?name=${encodeURIComponent(name)}`);
-export const sending = () => call<Sending>("sending");
+export const storedOverview = () => call<Overview>("overview?stored=true");
+export const readFile = (kind: Form["kind"], file: File) =>
+  call<Form>(`files/${kind}?name=${encodeURIComponent(file.name)}`, file);
 
 export function auctionApi(auction: Hex) {
-  const at = (action: string, force = false) => `auctions/${auction}/${action}?force=${force}`;
+  const at = (what: string) => `auctions/${auction}/${what}`;
   return {
+    bids: () => call<Statement>(at("bids")),
+    storedBids: () => call<Statement>(at("bids?stored=true")),
     lots: () => call<string[]>(at("lots")),
+    pulse: () => call<Pulse>(at("pulse")),
     end: () => call<Auction>(at("end")),
-    stored: () => call<Stored>(at("bids")),
-    refresh: () => call<Stored>(at("refresh"), {}),
-    glance: (validator: number) => call<unknown>(at("glance"), { validator }),
     winnings: () => call<Won[]>(at("winnings")),
-    offer: () => call<Offer>(at("offer")),
-    previewAgain: (leftOutToo: boolean, force: boolean) =>
-      call<Preview>(`${at("preview-again", force)}&leftOut=${leftOutToo}`, {}),
-    previewTyped: (typed: object, force: boolean) => call<Preview>(at("preview", force), typed),
-    previewFile: (file: File, force: boolean) =>
-      call<Preview>(`${at("preview-file", force)}&name=${encodeURIComponent(file.name)}`, file),
-    place: ({ bids, oldCopy }: Preview, force: boolean, further: boolean) =>
-      call<Placed>(at("place", force), {
-        wishes: bids.map(({ wish }) => wish),
-        beside: further ? bids.flatMap((bid) => [...bid.beside, ...bid.besideUnknown].map(({ slot }) => slot)) : [],
-        oldCopy,
-      }),
-    replace: (slot: Hex, typed: object, force: boolean) => call<OwnBid>(at("replace", force), { ...typed, slot }),
-    withdraw: (slots: Hex[]) => call<Stored>(at("withdraw"), { slots }),
-    previewChanges: (kind: "replacing" | "withdrawing", file: File, force: boolean) =>
-      call<ChangePreview>(`${at(`preview-${kind}`, force)}&name=${encodeURIComponent(file.name)}`, file),
-    withdrawAll: (changes: PlannedChange[]) => call<Stored>(at("withdraw-all"), { changes }),
-    replaceAll: (changes: PlannedChange[], force: boolean) => call<OwnBid[]>(at("replace-all", force), { changes }),
+    plan: (form: Form) => call<Plan>(at("plan"), form),
+    send: (form: Form, onProgress: (progress: Progress) => void) => call<Outcome>(at("send"), form, onProgress),
   };
 }
-
-export type AuctionApi = ReturnType<typeof auctionApi>;

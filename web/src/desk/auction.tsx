@@ -2,11 +2,11 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { date, span, toMs } from "../ui/format.ts";
 import { useClockMs, usePoll } from "../ui/hooks.ts";
-import { Notice } from "../ui/parts.tsx";
-import { type Auction, auctionApi, pulse } from "./api.ts";
+import { type Auction, auctionApi } from "./api.ts";
 
 const PULSE_MS = 2_000;
 const RETRY_MS = 5_000;
+const TICK_MS = 250;
 
 const STAGES = { open: "open", closed: "closed", unlocked: "closed", settled: "settled", cancelled: "cancelled" };
 
@@ -41,22 +41,19 @@ export function cancelledBefore(auction: Auction, auctions: Auction[]): Auction[
 }
 
 /**
- * Whether the validators have a quorum. It calls `onNews` when one says that the auction was cancelled or listed again, and
- * has the desk ask that one what other copies of the folder have sent.
+ * Whether the validators have a quorum. It calls `onNews` when one says that an auction was cancelled or listed again. Every
+ * second question is about the auction that is shown, and the rest are about the other open ones in turn.
  */
-export function useQuorum(auction: Auction | undefined, auctions: Auction[], onNews: () => void): boolean {
-  const name = auction?.name ?? "";
-  const { value } = usePoll(name, async () => (name === "" || document.hidden ? undefined : pulse(name)), PULSE_MS);
-  const glancing = useRef(false);
+export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNews: () => void): boolean {
+  const others = auctions.filter((auction) => auction.stage === "open" && auction !== shown);
+  const turns = shown ? (others.length === 0 ? [shown] : others.flatMap((other) => [shown, other])) : others;
+  const turn = useRef(0);
+  const ask = async () => {
+    const auction = turns[turn.current++ % turns.length];
+    return auction && !document.hidden ? auctionApi(auction.id).pulse() : undefined;
+  };
+  const { value } = usePoll("pulse", ask, PULSE_MS, undefined, turns.map(({ id }) => id).join());
   useEffect(() => {
-    if (value?.witness !== undefined && auction && !hasEnded(auction) && !glancing.current) {
-      glancing.current = true;
-      // Trouble shows in the comparisons and the reads of the folder.
-      const done = () => {
-        glancing.current = false;
-      };
-      auctionApi(auction.id).glance(value.witness).then(done, done);
-    }
     const latest = value?.latest;
     const known = auctions.find(({ id }) => id === latest?.id);
     if (latest && (!known || (latest.stage === "cancelled" && !hasEnded(known)))) {
@@ -64,6 +61,23 @@ export function useQuorum(auction: Auction | undefined, auctions: Auction[], onN
     }
   }, [value]);
   return value === undefined || value.witness !== undefined;
+}
+
+/** Whether its close has passed. Without a quorum the stage stays open, so only a clock can tell. */
+export function useIsPastClose({ closeNs }: Auction, clockAheadMs: number): boolean {
+  const isPast = () => toMs(BigInt(closeNs)) <= Date.now() + clockAheadMs;
+  const [, setPast] = useState(isPast);
+  useEffect(() => {
+    const timer = setInterval(() => setPast(isPast()), TICK_MS);
+    return () => clearInterval(timer);
+  }, [closeNs, clockAheadMs]);
+  return isPast();
+}
+
+/** Listings of one name differ by their close. */
+function label(auction: Auction, auctions: Auction[]): string {
+  const isAmbiguous = auctions.some((other) => other !== auction && other.name === auction.name);
+  return `${auction.name} (${STAGES[auction.stage]}${isAmbiguous ? `, close ${date(BigInt(auction.closeNs))}` : ""})`;
 }
 
 function Countdown({ auction, clockAheadMs, onEnd }: { auction: Auction; clockAheadMs: number; onEnd(): void }) {
@@ -116,9 +130,9 @@ export function AuctionCard({ auctions, auction, clockAheadMs, onChoose, onEnd }
             onChange={(event) => onChoose(event.currentTarget.value)}
           >
             {!auction && <option value="">Choose an auction</option>}
-            {auctions.toReversed().map(({ id, name, stage }) => (
-              <option key={id} value={id}>
-                {name} ({STAGES[stage]})
+            {auctions.toReversed().map((each) => (
+              <option key={each.id} value={each.id}>
+                {label(each, auctions)}
               </option>
             ))}
           </select>
@@ -126,23 +140,4 @@ export function AuctionCard({ auctions, auction, clockAheadMs, onChoose, onEnd }
       )}
     </section>
   );
-}
-
-/** Leads to the auctions that take bids or, from one that was postponed, to its new listing. */
-export function OpenAuctions(props: { auctions: Auction[]; shown: Auction | undefined; onChoose(id: string): void }) {
-  const { auctions, shown, onChoose } = props;
-  const open = auctions.filter(({ stage }) => stage === "open");
-  const again = shown && open.find((auction) => cancelledBefore(auction, auctions).includes(shown));
-  return (again ? [again] : open).map(({ id, name, closeNs }) => (
-    <Notice key={id} tone={again ? "wait" : "plain"}>
-      <div class="bar">
-        <p>
-          {name} is {again ? "listed again" : "open"}, and closes on {date(BigInt(closeNs))}.
-        </p>
-        <button type="button" class={again ? "primary" : ""} onClick={() => onChoose(id)}>
-          Go to {again ? "the new listing" : name}
-        </button>
-      </div>
-    </Notice>
-  ));
 }

@@ -1,83 +1,58 @@
 /** The dialog that replaces or withdraws a bid. */
-import { useEffect, useRef, useState } from "preact/hooks";
-import { message, money } from "../ui/format.ts";
-import { Notice } from "../ui/parts.tsx";
-import { type Auction, auctionApi, cents, type OwnBid } from "./api.ts";
-import { type Sent, withdraw } from "./report.tsx";
-import { fieldsOf, Mistakes, useTask } from "./task.tsx";
+import { useEffect, useRef } from "preact/hooks";
+import { type Auction, type Form, nameOf, type OwnBid } from "./api.ts";
+import { fieldsOf } from "./entering.tsx";
+import { amount } from "./words.ts";
 
 interface Props {
   auction: Auction;
+  /** As it is now, so the dialog follows a change that is made elsewhere while it is open. */
   bid: OwnBid;
-  onSent(sent: Sent): void;
+  onForm(form: Form): void;
   onClose(): void;
 }
 
-export function Change({ auction, bid, onSent, onClose }: Props) {
-  const api = auctionApi(auction.id);
+export function Change({ auction, bid, onForm, onClose }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
-  const task = useTask();
-  const [typed, setTyped] = useState({});
-  const [asked, setAsked] = useState<OwnBid["pending"]>();
   useEffect(() => dialog.current?.showModal(), []);
-  const change = (type: "replacement" | "withdrawal", request: () => Promise<Sent>) =>
-    task.run(async () => {
-      setAsked(type);
-      try {
-        onSent(await request());
-        dialog.current?.close();
-      } catch (error) {
-        if (!dialog.current?.open) {
-          onSent({ type: "failed", message: `The ${type} on ${bid.lot} in ${auction.name}: ${message(error)}` });
-        }
-        throw error;
-      }
-    });
-  const replace = (fields: object, force: boolean) => {
-    setTyped(fields);
-    void change("replacement", async () => ({ type: "replacement", bid: await api.replace(bid.slot, fields, force) }));
+  const give = (form: Form) => {
+    onForm(form);
+    dialog.current?.close();
   };
-  const underWay = task.busy ? asked : bid.pending;
   return (
     <dialog ref={dialog} onClose={onClose} aria-labelledby="change">
       <form
         class="stack"
         autocomplete="off"
-        onInput={task.forget}
         onSubmit={(event) => {
           event.preventDefault();
-          replace(fieldsOf(event.currentTarget), false);
+          give({ kind: "replace", rows: [{ ...nameOf(bid), ...fieldsOf(event.currentTarget) }] });
         }}
       >
         <h2 id="change">
-          Your bid of {money(cents(bid.amount))} on {bid.lot} in {auction.name}
+          Your {bid.state === "withdrawn" && "withdrawn "}bid{bid.amount && ` of ${amount(bid.amount)}`} on {bid.lot} in{" "}
+          {auction.name}
         </h2>
         <div class="fields">
           <label>
             New amount
-            <input name="amount" inputMode="decimal" required readOnly={task.busy} />
+            <input name="amount" inputMode="decimal" required />
           </label>
           <label>
             New deposit
-            <input name="deposit" inputMode="decimal" placeholder={money(cents(bid.deposit))} readOnly={task.busy} />
+            <input name="deposit" inputMode="decimal" placeholder={amount(bid.deposit)} />
           </label>
         </div>
-        <p class="muted">A replacement ranks as a new bid. A withdrawn bid is still revealed after the close.</p>
-        <Mistakes error={task.error} onForce={() => replace(typed, true)} />
-        {underWay && <Notice tone="wait">The {underWay} is on its way. Closing this does not stop it.</Notice>}
+        <p class="muted">A new amount ranks as a new bid. A withdrawn bid is still revealed after the close.</p>
         <div class="buttons">
-          <button type="submit" class="primary" disabled={task.busy}>
+          <button type="submit" class="primary">
             Replace
           </button>
-          <button
-            type="button"
-            disabled={task.busy}
-            onClick={() => change("withdrawal", () => withdraw(auction, [bid], bid))}
-          >
+          <button type="button" onClick={() => give({ kind: "withdraw", rows: [nameOf(bid)] })}>
             Withdraw
           </button>
           <button type="button" onClick={() => dialog.current?.close()}>
-            {asked || underWay ? "Close" : "Keep it"}
+            Keep it
           </button>
         </div>
       </form>

@@ -4,9 +4,11 @@ import { useCallback, useEffect, useState } from "preact/hooks";
 import { message, money, toMs } from "../ui/format.ts";
 import { useAfter, usePoll } from "../ui/hooks.ts";
 import { Figures, Notice } from "../ui/parts.tsx";
-import { cents, type Funds, type Heard, heard, overview } from "./api.ts";
-import { AuctionCard, cancelledBefore, OpenAuctions, useChoice, useQuorum } from "./auction.tsx";
+import { cents, type Overview, overview, storedOverview } from "./api.ts";
+import { AuctionCard, useChoice, useQuorum } from "./auction.tsx";
+import { Elsewhere } from "./elsewhere.tsx";
 import { Trading } from "./trading.tsx";
+import { sentence } from "./words.ts";
 
 /** An overview takes the word of 2q - n validators, and thousands of desks may be open. */
 const OVERVIEW_MS = 60_000;
@@ -16,21 +18,21 @@ const RETRY_MS = 5_000;
 /** How long the page waits for the validators before it shows what the desk last heard. */
 const HEARD_AFTER_MS = 2_000;
 
-type Seen = Heard & { clockAheadMs: number; funds?: Funds };
+/** `clockAheadMs` is how far the validators' clocks are ahead of this machine's, if they have been heard. */
+type Seen = Overview & { clockAheadMs: number | undefined };
 
-const timed = (said: Heard): Seen => ({ ...said, clockAheadMs: toMs(BigInt(said.clockNs)) - Date.now() });
+const timed = (said: Overview): Seen => ({
+  ...said,
+  clockAheadMs: said.clockNs === undefined ? undefined : toMs(BigInt(said.clockNs)) - Date.now(),
+});
 
-async function look(): Promise<Seen> {
-  const { heard, funds } = await overview();
-  return { ...timed(heard), funds };
-}
-
-const recall = async () => timed(await heard());
+const look = async () => timed(await overview());
+const recall = async () => timed(await storedOverview());
 
 function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onChange(): void }) {
-  const { auctions, funds } = seen;
+  const { auctions, funds, refusal } = seen;
   const figure = (name: "free" | "held" | "charged") => (funds ? money(cents(funds[name])) : "Not known");
-  const [auction, choose] = useChoice(auctions, funds !== undefined);
+  const [auction, choose] = useChoice(auctions, (funds ?? refusal) !== undefined);
   const quorum = useQuorum(auction, auctions, onChange);
   return (
     <>
@@ -41,7 +43,7 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
           desk again with the new cluster's file.
         </Notice>
       )}
-      {funds?.suspended && <Notice tone="wait">The exchange has suspended this account from later auctions.</Notice>}
+      {refusal && <Notice tone="bad">{sentence(refusal)}</Notice>}
       {!quorum && (
         <Notice tone="bad">
           The validators have lost their quorum, or this machine cannot reach them. Until that ends, no bid or change
@@ -52,7 +54,7 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
         <AuctionCard
           auctions={auctions}
           auction={auction}
-          clockAheadMs={seen.clockAheadMs}
+          clockAheadMs={seen.clockAheadMs ?? 0}
           onChoose={choose}
           onEnd={onChange}
         />
@@ -66,12 +68,12 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
           />
         </section>
       </div>
-      {auction?.stage !== "open" && <OpenAuctions auctions={auctions} shown={auction} onChoose={choose} />}
+      <Elsewhere auctions={auctions} shown={auction} onChoose={choose} />
       {auction && (
         <Trading
           key={auction.id}
           auction={auction}
-          postponed={cancelledBefore(auction, auctions).length > 0}
+          clockAheadMs={seen.clockAheadMs}
           quorum={quorum}
           changes={changes}
           onChange={onChange}

@@ -1,55 +1,148 @@
-/** The bids as the desk understood them, and the last question before they are sent. */
-import { useEffect, useRef, useState } from "preact/hooks";
+/** An instruction as the desk understood it, and the last question before it is sent. */
+import { useEffect, useRef } from "preact/hooks";
 import { count, date, money, number, sum } from "../ui/format.ts";
-import { usePoll } from "../ui/hooks.ts";
 import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Auction, cents, type Planned, type Preview, sending } from "./api.ts";
+import { type Auction, cents, type Form, isSameBid, nameOf, type Slip, type Step } from "./api.ts";
+import type { Draft } from "./instructions.ts";
+import { amount, lines, sentence } from "./words.ts";
 
-const isFurther = ({ beside, besideUnknown }: Planned) => beside.length + besideUnknown.length > 0;
+const VERBS: Record<Form["kind"], string> = {
+  place: "Seal and send",
+  again: "Seal and send",
+  replace: "Re-price",
+  withdraw: "Withdraw",
+};
 
-function Note({ bid: { repeat, beside, besideUnknown } }: { bid: Planned }) {
-  const [first, ...rest] = [
-    ...beside.map(({ amount }) => `your ${money(cents(amount))}`),
-    ...besideUnknown.map(() => "a bid from another copy"),
-  ];
-  if (first) {
-    return <Pill tone="bad">{`Beside ${first}${rest.length > 0 ? ` and ${number(rest.length)} more` : ""}`}</Pill>;
+const ACTIONS: Record<Step["action"], string> = {
+  place: "New",
+  replace: "Change",
+  keep: "Same amount",
+  withdraw: "Withdraw",
+  repeat: "Given before",
+  pass_over: "Given before, and changed since",
+  carry: "Place again",
+  leave_out: "Left out",
+};
+
+const SLIPS: Record<Slip["kind"], { note: string; consent: string }> = {
+  range: { note: "Outside the range", consent: "I mean it: send these amounts" },
+  deposit: { note: "Deposit shows the amount", consent: "I mean it: send these deposits" },
+  further: { note: "A further bid", consent: "I want both to stand" },
+  unread: { note: "Not checked", consent: "I mean it: send without that check" },
+  old_key: { note: "Under an old key", consent: "I mean it: these bids are mine" },
+};
+
+const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) => cents(each ?? "0"))));
+
+/** Placing again also covers withdrawals, and bids that are in the new listing already. Neither is news. */
+const isSent = (kind: Form["kind"], { action }: Step) => kind !== "again" || action === "carry";
+
+function figures(kind: Form["kind"], steps: Step[]): Record<string, string> {
+  const fresh = steps.filter(({ action }) => action !== "repeat" && action !== "pass_over");
+  const [before, after] = [total(fresh.map(({ from }) => from?.amount)), total(fresh.map((step) => step.amount))];
+  switch (kind) {
+    case "replace":
+      return { Bids: number(fresh.length), "Amounts now": before, "Amounts then": after };
+    case "withdraw":
+      return { Bids: number(fresh.length), "Amounts now": before };
+    default:
+      return {
+        "New bids": number(fresh.length),
+        "Their amounts": after,
+        "Their deposits": total(fresh.map(({ deposit }) => deposit)),
+      };
   }
-  return repeat ? <Pill tone="wait">Given before</Pill> : "New";
 }
 
-const COLUMNS: Column<Planned>[] = [
-  { heading: "Lot", wraps: true, cell: ({ wish }) => wish.lot },
-  { heading: "Amount", numeric: true, cell: ({ wish }) => money(cents(wish.amount)) },
-  { heading: "Deposit", numeric: true, cell: ({ deposit }) => money(cents(deposit)) },
-  { heading: "Reference", minor: true, cell: ({ wish }) => <span class="reference">{wish.reference}</span> },
-  { heading: "Note", cell: (bid) => <Note bid={bid} /> },
-];
-
-export function Progress() {
-  const { done = 0, total = 0 } = usePoll("sending", sending, 150).value ?? {};
+function Note({ step: { action, beside, slips, whyLeftOut } }: { step: Step }) {
+  const [other, ...rest] = beside;
+  const besideOthers = `Beside your ${amount(other?.amount)}${rest.length > 0 ? " and more" : ""}`;
+  const notes = slips.map(({ kind }) => (kind === "further" && other ? besideOthers : SLIPS[kind].note));
   return (
-    <label>
-      {total === 0 ? "Sealing and sending…" : `${number(done)} of ${number(total)} answered`}
-      <progress max={total || 1} value={done} />
-    </label>
+    <>
+      {notes.length > 0 ? <Pill tone="bad">{notes.join(". ")}</Pill> : ACTIONS[action]}
+      {whyLeftOut && <span class="remark">{sentence(whyLeftOut)}</span>}
+    </>
   );
+}
+
+function columns(form: Form, onForm: (form: Form) => void): Column<Step>[] {
+  const isLeftOut = (step: Step) => form.rows.some((row) => isSameBid(row, step));
+  const tick: Column<Step> = {
+    heading: "Send",
+    cell: (step) => (
+      <input
+        type="checkbox"
+        aria-label={`Place the bid on ${step.lot} again`}
+        checked={!isLeftOut(step) && step.whyLeftOut === undefined}
+        disabled={step.whyLeftOut !== undefined}
+        onChange={() => {
+          const others = form.rows.filter((row) => !isSameBid(row, step));
+          onForm({ ...form, rows: isLeftOut(step) ? others : [...others, nameOf(step)] });
+        }}
+      />
+    ),
+  };
+  const now: Column<Step> = {
+    heading: "Now",
+    numeric: true,
+    cell: ({ from }) => (from ? amount(from.amount) : "No bid"),
+  };
+  const then = (heading: string): Column<Step>[] => [
+    { heading, numeric: true, cell: (step) => amount(step.amount ?? step.from?.amount) },
+    { heading: "Deposit", numeric: true, cell: ({ deposit }) => amount(deposit) },
+  ];
+  return [
+    ...(form.kind === "again" ? [tick] : []),
+    { heading: "Lot", wraps: true, cell: ({ lot }) => lot },
+    ...(form.kind === "withdraw" ? [now] : form.kind === "replace" ? [now, ...then("Then")] : then("Amount")),
+    { heading: "Reference", minor: true, cell: ({ reference }) => <span class="reference">{reference}</span> },
+    { heading: "Note", wraps: true, cell: (step) => <Note step={step} /> },
+  ];
+}
+
+/** One question for each kind of slip. Its answer covers the slips that are listed, and no other. */
+function Slips({ slips, allowed, onAllow }: { slips: Slip[]; allowed: Set<string>; onAllow(ids: string[]): void }) {
+  return [...new Set(slips.map(({ kind }) => kind))].map((kind) => {
+    const ofKind = slips.filter((slip) => slip.kind === kind);
+    const ids = new Set(ofKind.map(({ id }) => id));
+    const others = [...allowed].filter((id) => !ids.has(id));
+    return (
+      <Notice key={kind} tone="bad">
+        {lines(ofKind.map(({ message }) => message))}
+        {kind === "further" &&
+          "\nSending does not correct a bid: both would stand, and if you win you pay the higher. To correct one, cancel this, and press Change or give the file as new amounts."}
+        <label>
+          <input
+            type="checkbox"
+            checked={ofKind.every(({ id }) => allowed.has(id))}
+            onChange={(event) => onAllow(event.currentTarget.checked ? [...others, ...ids] : others)}
+          />{" "}
+          {SLIPS[kind].consent}
+        </label>
+      </Notice>
+    );
+  });
 }
 
 interface Props {
   auction: Auction;
-  preview: Preview;
-  busy: boolean;
-  /** `further` says that the trader has asked for further bids on lots that already have one. */
-  onSend(further: boolean): void;
+  draft: Draft;
+  /** While the plan is older than the form. */
+  checking: boolean;
+  onEdit(form: Form): void;
+  onSend(): void;
   onCancel(): void;
 }
 
-export function Previewed({ auction, preview: { bids, ignored, oldCopy }, busy, onSend, onCancel }: Props) {
-  const fresh = bids.filter((bid) => !bid.repeat);
-  const further = bids.filter(isFurther);
-  const [furtherMeant, setFurtherMeant] = useState(false);
+export function Preview({ auction, draft: { form, plan, overrides }, checking, onEdit, onSend, onCancel }: Props) {
+  const sent = plan.steps.filter((step) => isSent(form.kind, step));
+  const listed = plan.steps.filter((step) => isSent(form.kind, step) || step.action === "leave_out");
+  const slips = plan.steps.flatMap((step) => step.slips);
+  const allowed = new Set(form.allow);
+  // After a postponement, a bid with a slip that is not allowed is only left out.
+  const isMeant = form.kind === "again" || slips.every(({ id }) => allowed.has(id));
   const top = useRef<HTMLElement>(null);
   // Not the button: the Enter that asked for the preview must not send it too.
   useEffect(() => top.current?.focus(), []);
@@ -60,56 +153,34 @@ export function Previewed({ auction, preview: { bids, ignored, oldCopy }, busy, 
           <h2>Check before you send to {auction.name}</h2>
           <p class="muted">Close: {date(BigInt(auction.closeNs))}</p>
         </div>
-        <Figures
-          figures={{
-            "New bids": number(fresh.length),
-            "Their amounts": money(sum(fresh.map((bid) => cents(bid.wish.amount)))),
-            "Their deposits": money(sum(fresh.map((bid) => cents(bid.deposit)))),
-          }}
-        />
-        {ignored.length > 0 && <Notice tone="wait">Columns not used: {ignored.join(", ")}</Notice>}
-        {oldCopy && (
-          <Notice tone="wait">This folder is an old copy, and lacks some of the account's bids or changes.</Notice>
+        <Figures figures={figures(form.kind, sent)} />
+        {plan.doubt && <Notice tone="wait">This preview may be out of date: {plan.doubt}.</Notice>}
+        {overrides && (
+          <Notice tone="wait">These amounts will stand, even if the bids change before you send them.</Notice>
         )}
-        {further.length > 0 && (
-          <Notice tone="bad">
-            You already have a bid on {count(new Set(further.map(({ wish }) => wish.lot)).size, "lot")} here. Sending
-            does not correct it: both bids would stand, and if you win you pay the higher. To correct an amount, cancel
-            this and press Change beside the old bid.
-            <label>
-              <input
-                type="checkbox"
-                disabled={busy}
-                checked={furtherMeant}
-                onChange={(event) => setFurtherMeant(event.currentTarget.checked)}
-              />{" "}
-              I want both to stand
-            </label>
-          </Notice>
+        {plan.mistakes.length > 0 && (
+          <Notice tone="bad">{`${lines(plan.mistakes)}\nUntick the bids that you can do without.`}</Notice>
         )}
-        {busy ? (
-          <Progress />
-        ) : (
-          <div class="buttons">
-            <button
-              type="button"
-              class="primary"
-              disabled={further.length > 0 && !furtherMeant}
-              onClick={() => onSend(furtherMeant)}
-            >
-              Seal and send {count(bids.length, "bid")}
-            </button>
-            <button type="button" onClick={onCancel}>
-              Cancel
-            </button>
-          </div>
-        )}
+        <Slips slips={slips} allowed={allowed} onAllow={(allow) => onEdit({ ...form, allow })} />
+        <div class="buttons">
+          <button
+            type="button"
+            class="primary"
+            disabled={checking || !isMeant || sent.length === 0 || plan.mistakes.length > 0}
+            onClick={onSend}
+          >
+            {VERBS[form.kind]} {count(sent.length, "bid")}
+          </button>
+          <button type="button" onClick={onCancel}>
+            Cancel
+          </button>
+        </div>
       </section>
       <Table
         title="Preview"
-        rows={[...further, ...bids.filter((bid) => !isFurther(bid))]}
-        columns={COLUMNS}
-        search={{ label: "Search the preview", text: ({ wish }) => `${wish.lot} ${wish.reference}` }}
+        rows={listed.toSorted((one, other) => other.slips.length - one.slips.length)}
+        columns={columns(form, onEdit)}
+        search={{ label: "Search the preview", text: ({ lot, reference }) => `${lot} ${reference}` }}
       />
     </>
   );

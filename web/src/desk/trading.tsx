@@ -1,206 +1,180 @@
 /** All that the account does in one auction. */
 import { useEffect, useRef, useState } from "preact/hooks";
-import { count, message, money, sum } from "../ui/format.ts";
-import { useAfter, usePoll } from "../ui/hooks.ts";
+import { count, message } from "../ui/format.ts";
+import { usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
-import { Table } from "../ui/table.tsx";
-import {
-  type Auction,
-  auctionApi,
-  cents,
-  type OwnBid,
-  orRefusal,
-  Refusal,
-  type Stored,
-  stands,
-  type Won,
-} from "./api.ts";
-import { hasEnded } from "./auction.tsx";
+import { Answer } from "./answer.tsx";
+import { type Auction, auctionApi, Declined, isSameBid, type OwnBid, stands, waits } from "./api.ts";
+import { hasEnded, useIsPastClose } from "./auction.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
-import { Changing } from "./changing.tsx";
-import { Lacking } from "./lacking.tsx";
-import { Placing } from "./placing.tsx";
-import { Report, type Sent } from "./report.tsx";
+import { Entering } from "./entering.tsx";
+import { confirmed, type Instructions, useInstructions } from "./instructions.ts";
+import { FailedChanges, Unconfirmed, Warnings, Winnings } from "./notices.tsx";
+import { Preview } from "./preview.tsx";
+import { Failure, Report } from "./report.tsx";
+import { useStatement } from "./statement.ts";
+import { lines } from "./words.ts";
 
-/** The bids are on this machine. */
-const BIDS_MS = 2_000;
-/** A comparison takes the word of a quorum. */
-const COMPARE_MS = 60_000;
-const SLOW_MS = 2_000;
 const RETRY_MS = 5_000;
-const MOST_NAMED = 5;
 
-/** The total comes from the verified result, which needs neither the folder nor the archive. */
-function Winnings({ winnings, bids }: { winnings: Won[]; bids: OwnBid[] }) {
-  const slots = new Set(bids.map(({ slot }) => slot));
-  const elsewhere = winnings.filter(({ slot }) => !slots.has(slot));
-  if (winnings.length === 0) {
-    return bids.length > 0 ? <Notice tone="plain">You won no lot. Every deposit is free again.</Notice> : null;
-  }
+/** Calls `onFall` whenever the number has become smaller. */
+function useFall(number: number, onFall: () => void) {
+  const before = useRef(number);
+  useEffect(() => {
+    if (number < before.current) {
+      onFall();
+    }
+    before.current = number;
+  }, [number]);
+}
+
+interface GivingProps {
+  auction: Auction;
+  bidding: boolean;
+  /** Absent until they are known. */
+  bids: OwnBid[] | undefined;
+  instructions: Instructions;
+}
+
+/** The forms, or the preview in their place. It outlives the close, to say what was never sent. */
+function Giving({ auction, bidding, bids, instructions }: GivingProps) {
+  const { draft, checking, preview, edit, send, cancel } = instructions;
+  const [round, setRound] = useState(0);
+  const waiting = bids?.filter(waits).length ?? 0;
+  // After a postponement the way round a mistake is to leave bids out, which takes the preview.
+  const isFaulty = draft !== undefined && draft.form.kind !== "again" && draft.plan.mistakes.length > 0;
+  const shown = isFaulty ? undefined : draft;
   return (
     <>
-      <Notice tone="good">
-        You won {count(winnings.length, "lot")} and were charged {money(sum(winnings.map(({ price }) => cents(price))))}
-        . The rest of your deposits is free again.
-      </Notice>
-      {elsewhere.length > 0 && (
-        <Table
-          title="Won by bids that this folder does not have"
-          rows={elsewhere}
-          columns={[
-            { heading: "Lot", wraps: true, cell: ({ lot }) => lot },
-            { heading: "Price", numeric: true, cell: ({ price }) => money(cents(price)) },
-          ]}
-          search={{ label: "Search these lots", text: ({ lot }) => lot }}
+      {isFaulty && (
+        <Answer tone="bad" about={draft}>
+          {`Nothing was sent or stored.\n${lines(draft.plan.mistakes, 20)}`}
+        </Answer>
+      )}
+      {checking && !draft && <Notice tone="plain">Checking…</Notice>}
+      {shown && !bidding && (
+        <Answer tone="bad" about={shown}>
+          Not sent: bidding ended while {count(shown.plan.steps.length, "bid")} waited in the preview.
+        </Answer>
+      )}
+      {shown && bidding && (
+        <Preview
+          auction={auction}
+          draft={shown}
+          checking={checking}
+          onEdit={edit}
+          onSend={() => {
+            setRound(round + 1);
+            void send(confirmed(shown), shown);
+          }}
+          onCancel={cancel}
         />
       )}
-    </>
-  );
-}
-
-/** What is not certain about the bids of an auction that has not ended. */
-function Doubts({ stored: { bids, unknown, remarks } }: { stored: Stored }) {
-  const heldBack = new Set(remarks.heldBack);
-  const unaffirmed = new Set(remarks.unaffirmed.map(({ slot }) => slot));
-  const due = bids.filter(({ slot, state }) => state === "unconfirmed" && !heldBack.has(slot));
-  const changing =
-    due.some(({ pending }) => pending) ||
-    bids.some(({ slot, state }) => state === "acknowledged" && unaffirmed.has(slot)) ||
-    remarks.withdrawals.some(({ state }) => state === "pending");
-  const missing = unknown.filter(stands);
-  const lots = [...new Set(missing.map(({ lot }) => lot))];
-  return (
-    <>
-      {(due.length > 0 || changing) && (
+      {!shown && bidding && waiting > 0 && (
         <Notice tone="wait">
-          {changing && "A bid whose change is pending may still win at its old amount. "}
-          {due.some(({ rank }) => !rank) && "A bid with no receipt may or may not count. "}
-          While the desk runs, it sends what has no receipt again until the close. After that, the result will tell.
+          <div class="bar">
+            <p>You have {count(waiting, "bid")} to place again. A bid that is not placed again does not count.</p>
+            <button type="button" class="primary" onClick={() => preview({ kind: "again", rows: [] })}>
+              Preview them again
+            </button>
+          </div>
         </Notice>
       )}
-      {heldBack.size > 0 && (
-        <Notice tone="bad">
-          Held back: {count(heldBack.size, "bid")} that another copy of the folder may have placed. One that was sent
-          before may still count. Withdraw what you do not want, and give the rest again.
-        </Notice>
-      )}
-      {missing.length > 0 && (
-        <Notice tone="bad">
-          The account has {count(missing.length, "bid")} in this auction that this folder does not have, on{" "}
-          {lots.slice(0, MOST_NAMED).join(", ")}
-          {lots.length > MOST_NAMED && " and other lots"}. Such a bid counts, but its amount is not known here. The
-          folder may be an old copy: use the one that has every bid.
-        </Notice>
-      )}
+      <Entering
+        auction={auction}
+        open={bidding}
+        hidden={shown !== undefined}
+        mayChange={bids?.some((bid) => stands(bid) || waits(bid)) ?? true}
+        round={round}
+        onEdit={cancel}
+        onForm={preview}
+      />
     </>
   );
-}
-
-/** Asks the cluster about the bids in each stage, and now and then until the end, since another copy may be in use. */
-function useRefresh(auction: Auction) {
-  const ask = () => orRefusal(auctionApi(auction.id).refresh());
-  const key = `${auction.id} ${auction.stage}`;
-  const { value, error } = usePoll(
-    key,
-    ask,
-    (failed) => (failed ? RETRY_MS : COMPARE_MS),
-    () => hasEnded(auction),
-  );
-  const slow = useAfter(key, SLOW_MS) && value === undefined;
-  const failure = value instanceof Refusal ? value : error;
-  return { done: value !== undefined, error: failure, overdue: slow || failure !== undefined };
 }
 
 interface Props {
   auction: Auction;
-  postponed: boolean;
+  /** Absent if the validators have not been heard. */
+  clockAheadMs: number | undefined;
   quorum: boolean;
   changes: number;
   onChange(): void;
 }
 
-export function Trading({ auction, postponed, quorum, changes, onChange }: Props) {
-  const api = auctionApi(auction.id);
-  const [last, setLast] = useState<{ sent: Sent; atMs: number }>();
-  const setSent = (sent: Sent | undefined) => setLast(sent && { sent, atMs: performance.now() });
-  const [changing, setChanging] = useState<string>();
-  const [settled, ended] = [auction.stage === "settled", hasEnded(auction)];
-  const refreshed = useRefresh(auction);
-  const nudge = changes + Number(refreshed.done);
-  const read = async () => ({ askedMs: performance.now(), ...(await api.stored()) });
-  const { value: stored, error } = usePoll(auction.id, read, BIDS_MS, () => ended && refreshed.done, nudge);
-  const askWinnings = async () => (settled ? api.winnings() : null);
+export function Trading({ auction, clockAheadMs, quorum, changes, onChange }: Props) {
+  const { statement, wasRead, error } = useStatement(auction, changes);
+  const instructions = useInstructions(auction, onChange);
+  const { failure, sent, preview, send, cancel } = instructions;
+  const [changing, setChanging] = useState<OwnBid>();
+  const isPastClose = useIsPastClose(auction, clockAheadMs ?? 0);
+  const bidding = auction.stage === "open" && !isPastClose;
+  // This machine's clock may be fast, and that must not keep the trader from withdrawing.
+  const mayChange = bidding || (auction.stage === "open" && clockAheadMs === undefined);
+  const settled = auction.stage === "settled";
+  const askWinnings = async () => (settled ? auctionApi(auction.id).winnings() : null);
   const won = usePoll(`${auction.id} ${settled}`, askWinnings, RETRY_MS, () => true);
-  const bids = stored?.bids ?? [];
-  const changed = bids.find(({ slot }) => slot === changing);
-  const answered = (answer: Sent) => {
-    setSent(answer);
-    onChange();
-  };
+  const bids = statement?.bids ?? [];
 
   // Receipts also come by themselves, and then the funds have changed.
-  const doubts = [...bids, ...(stored?.unknown ?? [])].filter(({ state }) => state === "unconfirmed").length;
-  const doubtsBefore = useRef(0);
-  useEffect(() => {
-    if (doubts < doubtsBefore.current) {
-      onChange();
+  useFall(bids.filter(({ state }) => state === "unconfirmed").length, onChange);
+  // What was said of an outage is stale once it is over.
+  useFall(Number(!quorum), () => {
+    onChange();
+    if (failure instanceof Declined && failure.why === "outage") {
+      cancel();
     }
-    doubtsBefore.current = doubts;
-  }, [doubts]);
+  });
 
   return (
     <>
-      {last && (
-        <Report auction={auction} sent={last.sent} since={stored && stored.askedMs > last.atMs ? stored : undefined} />
-      )}
-      <Placing auction={auction} postponed={postponed} bids={bids.length} onSent={setSent} onChange={onChange} />
-      <Changing
-        auction={auction}
-        offered={bids.some(stands) || (stored?.unknown.some(stands) ?? false)}
-        onSent={setSent}
-        onChange={onChange}
-      />
-      {error !== undefined && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
-      {!ended && (refreshed.overdue || !quorum) && (
-        <Notice tone="wait">
-          This folder has not been compared with the cluster just now. If another copy has been used, what it did is not
-          shown.
+      {auction.stage === "open" && isPastClose && (
+        <Notice tone="plain">
+          Bidding has ended{clockAheadMs === undefined && ", by this machine's clock"}. The result comes once the
+          validators have recorded the close.
         </Notice>
       )}
-      {stored && !ended && <Doubts stored={stored} />}
-      {auction.stage === "open" && stored?.unknown.some(stands) && (
-        <Lacking auction={auction} stored={stored} onSent={answered} />
-      )}
+      {sent.map((each, at) => (
+        <Report
+          key={at}
+          auction={auction}
+          sent={each}
+          statement={statement}
+          onOverride={(form) => preview(form, true)}
+        />
+      ))}
+      {failure !== undefined && <Failure error={failure} />}
+      <Giving
+        auction={auction}
+        bidding={bidding}
+        bids={wasRead || bids.length > 0 ? bids : undefined}
+        instructions={instructions}
+      />
+      {error !== undefined && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
+      {statement && <Warnings caveats={statement.caveats} />}
+      {!hasEnded(auction) && <Unconfirmed bids={bids} bidding={bidding} />}
+      {auction.stage !== "cancelled" && <FailedChanges bids={bids} />}
       {auction.stage === "cancelled" && bids.length > 0 && (
         <Notice tone="plain">None of these bids counts, and every deposit is free.</Notice>
       )}
-      {stored && won.value && <Winnings winnings={won.value} bids={bids} />}
+      {statement && won.value && <Winnings winnings={won.value} bids={bids} />}
       {won.error !== undefined && <Notice tone="wait">The result cannot be read yet: {message(won.error)}</Notice>}
-      {won.value && refreshed.error !== undefined && (
-        <Notice tone="plain">
-          The result shows which bids won, but not why others did not: {message(refreshed.error)}
-        </Notice>
-      )}
-      {stored && (
+      {statement && (
         <Bids
           auction={auction}
-          stored={stored}
-          compared={refreshed.done && refreshed.error === undefined}
+          statement={statement}
+          wasRead={wasRead}
           winnings={won.value ?? undefined}
-          onChange={({ slot }) => setChanging(slot)}
+          onChange={mayChange ? setChanging : undefined}
         />
       )}
-      {changed && (
+      {changing && (
         <Change
-          key={changed.slot}
           auction={auction}
-          bid={changed}
-          onSent={answered}
-          onClose={() => {
-            setChanging(undefined);
-            onChange();
-          }}
+          bid={bids.find((bid) => isSameBid(bid, changing)) ?? changing}
+          onForm={send}
+          onClose={() => setChanging(undefined)}
         />
       )}
     </>

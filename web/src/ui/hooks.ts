@@ -18,7 +18,7 @@ export function usePoll<T>(
   ask: (failed: boolean) => Promise<T | undefined>,
   pauseMs: number | ((failed: boolean) => number),
   isFinal: (value: T) => boolean = () => false,
-  nudge = 0,
+  nudge: number | string = 0,
 ): Polled<T> {
   const [state, setState] = useState<Polled<T> & { key?: string }>({});
   useEffect(() => {

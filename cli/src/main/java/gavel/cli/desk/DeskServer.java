@@ -1,6 +1,8 @@
 package gavel.cli.desk;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import gavel.client.sheet.Sheet;
+import gavel.client.trader.Progress;
 import gavel.node.net.ListeningTransport;
 import gavel.node.web.Page;
 import gavel.protocol.file.Json;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Serves a {@link Desk} and its page, on the loopback alone. */
 final class DeskServer implements AutoCloseable {
@@ -65,60 +67,33 @@ final class DeskServer implements AutoCloseable {
         router.get("/api/answers/:ticket")
                 .handler(http -> tickets.collect(Objects.requireNonNull(http.pathParam("ticket")))
                         .send(http));
-        serve(router.get("/api/heard"), _ -> desk.heard());
-        serve(router.get("/api/overview"), _ -> desk.overview());
-        serve(router.get("/api/pulse"), http -> desk.pulse(http.request().getParam("name", "")));
-        serve(router.get("/api/sending"), _ -> desk.sending());
-        serve(router.get(AUCTION + "lots"), http -> desk.lots(auction(http)));
-        serve(router.get(AUCTION + "end"), http -> desk.end(auction(http)));
-        serve(router.get(AUCTION + "bids"), http -> desk.stored(auction(http)));
-        serve(router.post(AUCTION + "refresh"), http -> desk.refresh(auction(http)));
-        serve(router.post(AUCTION + "glance"), http -> desk.glance(auction(http), body(http, Desk.Glance.class)));
-        serve(router.get(AUCTION + "winnings"), http -> desk.winnings(auction(http)));
-        serve(router.get(AUCTION + "offer"), http -> desk.offer(auction(http)));
+        serve(router.get("/api/overview"), (http, _) -> stored(http) ? desk.storedOverview() : desk.overview());
+        serve(router.post("/api/files/:kind"), (http, _) -> Form.read(kind(http), fileName(http), bytes(http)));
         serve(
-                router.post(AUCTION + "preview-again"),
-                http -> desk.previewAgain(auction(http), flag(http, "leftOut"), force(http)));
-        serve(
-                router.post(AUCTION + "preview"),
-                http -> desk.preview(auction(http), body(http, Desk.Typed.class), force(http)));
-        serve(
-                router.post(AUCTION + "preview-file"),
-                http -> desk.preview(auction(http), fileName(http), bytes(http), force(http)));
-        serve(
-                router.post(AUCTION + "place"),
-                http -> desk.place(auction(http), body(http, Desk.Confirmed.class), force(http)));
-        serve(
-                router.post(AUCTION + "replace"),
-                http -> desk.replace(auction(http), body(http, Desk.Replacement.class), force(http)));
-        serve(
-                router.post(AUCTION + "withdraw"),
-                http -> desk.withdraw(auction(http), body(http, Desk.Withdrawals.class)));
-        serve(
-                router.post(AUCTION + "preview-replacing"),
-                http -> desk.previewReplacing(auction(http), fileName(http), bytes(http), force(http)));
-        serve(
-                router.post(AUCTION + "preview-withdrawing"),
-                http -> desk.previewWithdrawing(auction(http), fileName(http), bytes(http)));
-        serve(
-                router.post(AUCTION + "replace-all"),
-                http -> desk.replaceAll(auction(http), body(http, Desk.ConfirmedChanges.class), force(http)));
-        serve(
-                router.post(AUCTION + "withdraw-all"),
-                http -> desk.withdrawAll(auction(http), body(http, Desk.ConfirmedChanges.class)));
+                router.get(AUCTION + "bids"),
+                (http, progress) ->
+                        stored(http) ? desk.storedStatement(auction(http)) : desk.statement(auction(http), progress));
+        serve(router.get(AUCTION + "lots"), (http, _) -> desk.lots(auction(http)));
+        serve(router.get(AUCTION + "pulse"), (http, _) -> desk.pulse(auction(http)));
+        serve(router.get(AUCTION + "end"), (http, _) -> desk.end(auction(http)));
+        serve(router.get(AUCTION + "winnings"), (http, _) -> desk.winnings(auction(http)));
+        serve(router.post(AUCTION + "plan"), (http, _) -> desk.plan(auction(http), form(http)));
+        serve(router.post(AUCTION + "send"), (http, progress) -> desk.send(auction(http), form(http), progress));
 
         Answer tooLarge = Answer.problem(413, "The file is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         return router.errorHandler(413, tooLarge::send);
     }
 
     /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
-    private void serve(Route route, Function<RoutingContext, Object> action) {
+    private void serve(Route route, BiFunction<RoutingContext, Progress, Object> action) {
         route.handler(http -> {
-            CompletableFuture<Answer> answer = CompletableFuture.supplyAsync(() -> action.apply(http), threads)
-                    .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error));
+            Tickets.Job job = new Tickets.Job();
+            var _ = CompletableFuture.supplyAsync(() -> action.apply(http, job), threads)
+                    .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error))
+                    .thenAccept(job.answer::complete);
             boolean collects = "respond-async".equals(http.request().getHeader("prefer"));
-            Future.fromCompletionStage(collects ? tickets.soon(answer) : answer, vertx.getOrCreateContext())
-                    .onSuccess(it -> it.send(http));
+            Future.fromCompletionStage(collects ? tickets.soon(job) : job.answer, vertx.getOrCreateContext())
+                    .onSuccess(answer -> answer.send(http));
         });
     }
 
@@ -130,12 +105,13 @@ final class DeskServer implements AutoCloseable {
         return http.request().getParam("name", "the file");
     }
 
-    private static boolean force(RoutingContext http) {
-        return flag(http, "force");
+    private static Form.Kind kind(RoutingContext http) {
+        return Json.decode(Form.Kind.class, TextNode.valueOf(http.pathParam("kind")));
     }
 
-    private static boolean flag(RoutingContext http, String name) {
-        return Boolean.parseBoolean(http.request().getParam(name));
+    /** Whether the answer is to come from the folder alone. */
+    private static boolean stored(RoutingContext http) {
+        return Boolean.parseBoolean(http.request().getParam("stored"));
     }
 
     private static byte[] bytes(RoutingContext http) {
@@ -143,7 +119,7 @@ final class DeskServer implements AutoCloseable {
                 .getBytes();
     }
 
-    private static <T> T body(RoutingContext http, Class<T> type) {
-        return Json.decode(type, bytes(http));
+    private static Form form(RoutingContext http) {
+        return Json.decode(Form.class, bytes(http));
     }
 }

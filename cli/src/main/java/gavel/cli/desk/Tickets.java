@@ -1,5 +1,6 @@
 package gavel.cli.desk;
 
+import gavel.client.trader.Progress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -16,33 +17,45 @@ final class Tickets {
     /** A hidden tab may ask only once a minute. */
     private static final Duration KEPT = Duration.ofMinutes(10);
 
-    private final Map<String, CompletableFuture<Answer>> slow = new ConcurrentHashMap<>();
+    /** One request's answer, and how far it has come. */
+    static final class Job implements Progress {
+        private record UnderWay(String ticket, int done, int total) {}
+
+        final CompletableFuture<Answer> answer = new CompletableFuture<>();
+        private final String ticket = UUID.randomUUID().toString();
+        private volatile UnderWay underWay = new UnderWay(ticket, 0, 0);
+
+        @Override
+        public void sent(int done, int total) {
+            underWay = new UnderWay(ticket, done, total);
+        }
+    }
+
+    private final Map<String, Job> slow = new ConcurrentHashMap<>();
 
     /** The answer if it comes soon, or else a ticket for it. */
-    CompletableFuture<Answer> soon(CompletableFuture<Answer> answer) {
-        return answer.copy().orTimeout(WAIT.toMillis(), TimeUnit.MILLISECONDS).exceptionally(_ -> {
-            String ticket = UUID.randomUUID().toString();
-            slow.put(ticket, answer);
-            var _ = answer.thenRunAsync(
-                    () -> slow.remove(ticket),
-                    CompletableFuture.delayedExecutor(KEPT.toMillis(), TimeUnit.MILLISECONDS));
-            return underWay(ticket);
-        });
+    CompletableFuture<Answer> soon(Job job) {
+        return job.answer
+                .copy()
+                .orTimeout(WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> {
+                    slow.put(job.ticket, job);
+                    var _ = job.answer.thenRunAsync(
+                            () -> slow.remove(job.ticket),
+                            CompletableFuture.delayedExecutor(KEPT.toMillis(), TimeUnit.MILLISECONDS));
+                    return new Answer(202, job.underWay);
+                });
     }
 
     Answer collect(String ticket) {
-        CompletableFuture<Answer> answer = slow.get(ticket);
-        if (answer == null) {
+        Job job = slow.get(ticket);
+        if (job == null) {
             return Answer.problem(410, "The desk no longer has the answer. The table shows what stands.");
         }
-        if (!answer.isDone()) {
-            return underWay(ticket);
+        if (!job.answer.isDone()) {
+            return new Answer(202, job.underWay);
         }
         slow.remove(ticket);
-        return answer.join();
-    }
-
-    private static Answer underWay(String ticket) {
-        return new Answer(202, Map.of("ticket", ticket));
+        return job.answer.join();
     }
 }

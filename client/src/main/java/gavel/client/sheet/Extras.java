@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  */
 final class Extras {
     private static final String CURRENCY = "currency";
-    private static final Set<String> HARMLESS = Set.of("note", "notes", "comment", "comments", CURRENCY);
+    private static final Set<String> HARMLESS =
+            Set.of("note", "notes", "comment", "comments", "remark", "remarks", CURRENCY);
     private static final Pattern EUROS = Pattern.compile("(?i)(" + Decimals.EUROS + ")?");
     private static final Pattern SIGN_OR_CODE = Pattern.compile("[\\p{Sc}&&[^€]]|\\b(?!EUR)[A-Z]{3}\\b");
 

@@ -1,0 +1,134 @@
+package gavel.cli.desk;
+
+import gavel.client.sheet.Decimals;
+import gavel.client.sheet.Sheet;
+import gavel.client.sheet.Texts;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Consent;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * A {@link Request} as the desk's API takes it: rows of text under the columns of a file, whether they were typed or read
+ * from one.
+ *
+ * @param rows for {@code AGAIN}, the bids to leave out
+ * @param allow the ids of the slips that the trader means
+ */
+record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
+    enum Kind {
+        PLACE,
+        REPLACE,
+        WITHDRAW,
+        AGAIN
+    }
+
+    /**
+     * A field that is blank counts as left out.
+     *
+     * @param ifLatest see {@link Repricing}
+     * @param number the row's in its file, for error messages
+     */
+    record Row(
+            String lot,
+            Optional<String> amount,
+            Optional<String> deposit,
+            Optional<String> reference,
+            Optional<String> line,
+            Optional<String> slot,
+            Optional<Digest> ifLatest,
+            Optional<Long> number) {
+
+        private static Row of(Wish wish) {
+            BidName name = new BidName("", wish.lot(), wish.reference(), wish.line(), wish.row());
+            return of(name, Optional.of(wish.amount()), wish.deposit());
+        }
+
+        private static Row of(Repricing change) {
+            return of(change.bid(), Optional.of(change.amount()), change.deposit());
+        }
+
+        private static Row of(BidName name) {
+            return of(name, Optional.empty(), Optional.empty());
+        }
+
+        private static Row of(BidName name, Optional<Money> amount, Optional<Money> deposit) {
+            return new Row(
+                    name.lot(),
+                    amount.map(Money::toString),
+                    deposit.map(Money::toString),
+                    filled(Optional.of(name.reference())),
+                    filled(Optional.of(name.line())),
+                    filled(Optional.of(name.which())),
+                    Optional.empty(),
+                    name.row());
+        }
+
+        private BidName name() {
+            return new BidName(text(slot), Texts.lot(lot), text(reference), text(line), number);
+        }
+
+        private Wish wish() {
+            return new Wish(Texts.lot(lot), requiredAmount(), money(deposit), text(reference), text(line), number);
+        }
+
+        private Repricing repricing() {
+            return new Repricing(name(), requiredAmount(), money(deposit), ifLatest);
+        }
+
+        private Money requiredAmount() {
+            return money(amount)
+                    .orElseThrow(
+                            () -> new IllegalArgumentException("the bid on " + Texts.quote(lot) + " has no amount"));
+        }
+
+        private static Optional<Money> money(Optional<String> field) {
+            return filled(field).map(Decimals::parse);
+        }
+
+        private static String text(Optional<String> field) {
+            return Texts.clean(field.orElse(""));
+        }
+
+        private static Optional<String> filled(Optional<String> field) {
+            return field.filter(text -> !text.isBlank());
+        }
+    }
+
+    static Form read(Kind kind, String fileName, byte[] file) {
+        List<Row> rows = switch (kind) {
+            case PLACE -> rows(Wish.FILE.read(fileName, file), Row::of);
+            case REPLACE -> rows(Repricing.FILE.read(fileName, file), Row::of);
+            case WITHDRAW, AGAIN -> rows(BidName.FILE.read(fileName, file), Row::of);
+        };
+        return new Form(kind, rows, Optional.empty());
+    }
+
+    Request request() {
+        return switch (kind) {
+            case PLACE -> new Request.Place(each(Row::wish));
+            case REPLACE -> new Request.Replace(each(Row::repricing));
+            case WITHDRAW -> new Request.Withdraw(each(Row::name));
+            case AGAIN -> new Request.Again(each(Row::name));
+        };
+    }
+
+    Consent consent() {
+        return new Consent(Set.of(), allow.orElse(Set.of()));
+    }
+
+    private <T> List<T> each(Function<Row, T> convert) {
+        return rows.stream().map(convert).toList();
+    }
+
+    private static <T> List<Row> rows(Sheet<T> sheet, Function<T, Row> convert) {
+        return sheet.rows().stream().map(convert).toList();
+    }
+}

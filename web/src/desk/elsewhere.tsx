@@ -1,0 +1,41 @@
+/** Leads to the open auctions that are not shown, if the trader has a reason to go there. */
+import { count, date } from "../ui/format.ts";
+import { Notice } from "../ui/parts.tsx";
+import { type Auction, waits } from "./api.ts";
+import { cancelledBefore } from "./auction.tsx";
+import { useRead } from "./statement.ts";
+
+interface Props {
+  auctions: Auction[];
+  shown: Auction | undefined;
+  onChoose(id: string): void;
+}
+
+function Lead({ auction, auctions, shown, onChoose }: Props & { auction: Auction }) {
+  const waiting = useRead(auction).statement?.bids.filter(waits).length ?? 0;
+  const cancelled = cancelledBefore(auction, auctions);
+  const succeeds = shown !== undefined && cancelled.includes(shown);
+  if (waiting === 0 && !succeeds && shown?.stage === "open") {
+    return null;
+  }
+  const urgent = waiting > 0 || succeeds;
+  return (
+    <Notice tone={urgent ? "wait" : "plain"}>
+      <div class="bar">
+        <p>
+          {auction.name} {cancelled.length > 0 ? "was postponed" : "is open"}, and closes on{" "}
+          {date(BigInt(auction.closeNs))}.{waiting > 0 && ` You have ${count(waiting, "bid")} to place again there.`}
+        </p>
+        <button type="button" class={urgent ? "primary" : ""} onClick={() => onChoose(auction.id)}>
+          Go to {succeeds ? "the new listing" : auction.name}
+        </button>
+      </div>
+    </Notice>
+  );
+}
+
+export function Elsewhere(props: Props) {
+  return props.auctions
+    .filter((auction) => auction.stage === "open" && auction !== props.shown)
+    .map((auction) => <Lead key={auction.id} auction={auction} {...props} />);
+}

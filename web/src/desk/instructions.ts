@@ -1,0 +1,125 @@
+/** The way of every instruction: from a form to its preview, and from there to its outcome. None waits for another. */
+import { useRef, useState } from "preact/hooks";
+import {
+  type Auction,
+  auctionApi,
+  Declined,
+  type Form,
+  nameOf,
+  type Outcome,
+  type Plan,
+  type Progress,
+} from "./api.ts";
+
+export interface Draft {
+  form: Form;
+  plan: Plan;
+  /** Whether its replacements are to stand even if their bids change before it is sent. */
+  overrides: boolean;
+}
+
+export interface Sent {
+  form: Form;
+  progress?: Progress;
+  answer?: { outcome: Outcome; atMs: number };
+}
+
+/** Names each bid to change by its line, so that exactly the bids of the preview are changed, and only from what it showed. */
+export function confirmed({ form, plan, overrides }: Draft): Form {
+  switch (form.kind) {
+    case "withdraw":
+      return { ...form, rows: plan.steps.map(nameOf) };
+    case "replace":
+      return {
+        ...form,
+        rows: plan.steps.map(({ lot, line, amount, deposit, latest }) => ({
+          lot,
+          line,
+          amount,
+          deposit,
+          ifLatest: overrides ? undefined : latest,
+        })),
+      };
+    default:
+      return form;
+  }
+}
+
+export function useInstructions(auction: Auction, onChange: () => void) {
+  const api = auctionApi(auction.id);
+  const [draft, setDraft] = useState<Draft>();
+  const [checking, setChecking] = useState(false);
+  const [failure, setFailure] = useState<unknown>();
+  const [sent, setSent] = useState<Sent[]>([]);
+  /** Only the latest preview that was asked for may be shown. */
+  const latest = useRef(0);
+
+  const cancel = () => {
+    latest.current++;
+    setChecking(false);
+    setDraft(undefined);
+    setFailure(undefined);
+  };
+
+  const forgetAnswered = () => setSent((all) => all.filter(({ answer }) => !answer));
+
+  /** Any preview that is shown stays until the new one comes. */
+  const revise = async (asked: Form | Promise<Form>, overrides = false) => {
+    const turn = ++latest.current;
+    setChecking(true);
+    try {
+      const form = await asked;
+      const plan = await api.plan(form);
+      if (turn === latest.current) {
+        setDraft({ form, plan, overrides });
+        setChecking(false);
+      }
+    } catch (error) {
+      if (turn === latest.current) {
+        cancel();
+        setFailure(error);
+      }
+    }
+  };
+
+  const preview = (asked: Form | Promise<Form>, overrides = false) => {
+    cancel();
+    forgetAnswered();
+    void revise(asked, overrides);
+  };
+
+  /** Only what is placed again depends on the consent, and on the rows that are ticked. */
+  const edit = (form: Form) => {
+    setDraft((shown) => shown && { ...shown, form });
+    if (form.kind === "again") {
+      void revise(form);
+    }
+  };
+
+  /** If it has a slip or a mistake after all, that is shown in a preview. */
+  const send = async (form: Form, previewed?: Draft) => {
+    const update = (news: Partial<Sent>) =>
+      setSent((all) => all.map((each) => (each.form === form ? { ...each, ...news } : each)));
+    cancel();
+    forgetAnswered();
+    setSent((all) => [...all, { form }]);
+    try {
+      const outcome = await api.send(form, (progress) => update({ progress }));
+      update({ answer: { outcome, atMs: performance.now() } });
+    } catch (error) {
+      setSent((all) => all.filter((each) => each.form !== form));
+      const isMistake = error instanceof Declined && error.why === "mistake";
+      if (isMistake) {
+        void revise({ ...(previewed?.form ?? form), allow: [] }, previewed?.overrides);
+      }
+      if (!isMistake || previewed) {
+        setFailure(error);
+      }
+    }
+    onChange();
+  };
+
+  return { draft, checking, failure, sent, preview, edit, send, cancel };
+}
+
+export type Instructions = ReturnType<typeof useInstructions>;
