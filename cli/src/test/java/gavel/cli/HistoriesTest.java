@@ -47,7 +47,7 @@ class HistoriesTest {
                 history.play(Files.createTempDirectory(folder, "history"));
                 return history;
             } catch (Exception | AssertionError e) {
-                throw new AssertionError(title + "\n" + e.getMessage(), e);
+                throw new AssertionError(title + "\n" + e, e);
             }
         });
         return dynamicTest(title, () -> played.get(2, TimeUnit.MINUTES));

@@ -99,9 +99,9 @@ abstract class Market {
     }
 
     static Path copy(Path from) throws IOException {
-        Path to = Files.createTempDirectory(folder, "backup").resolve("copy");
+        Path to = Files.createTempDirectory(from.getParent(), "backup");
         try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.toList()) {
+            for (Path file : files.skip(1).toList()) {
                 Files.copy(file, to.resolve(from.relativize(file).toString()).normalize());
             }
         }

@@ -107,7 +107,7 @@ final class Player {
         Ran ran = during(faults, () -> venue.run(Map.of("--account", folder, "--auction", name), words));
         tell("%s%s: %s%n    %sexit %d"
                 .formatted(
-                        folder.getParent().getFileName() + "/" + folder.getFileName(),
+                        folder.equals(home) ? "main" : folder.getFileName(),
                         faults,
                         String.join(" ", words),
                         (ran.out() + ran.err()).replace("\n", "\n    "),
