@@ -42,7 +42,7 @@ final class Allowances {
     /** Ends a sentence about a slip. */
     static String remedy(Slip slip) {
         return slip.kind() == Slip.Kind.FURTHER
-                ? "Change that bid with 'gavel bid replace', or give --further to have both"
+                ? "To have both, give --further"
                 : "If you mean it, give --allow " + name(slip.kind());
     }
 
