@@ -33,7 +33,7 @@ final class Carrying {
         for (BidName name : without) {
             List<LineView> lines = finder.find(name, Set.of()).lines();
             if (lines.isEmpty()) {
-                planner.mistake(name.mistake("no bid has " + name.describe()));
+                planner.mistake(name.row(), name.mistake("no bid has " + name.describe()));
             }
             lines.forEach(line -> leftOut.add(line.id()));
         }

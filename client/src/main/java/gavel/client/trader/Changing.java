@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Plans replacements and withdrawals. Each is sealed even if it changes nothing, to override what may be on its way. */
 final class Changing {
+    private static final String NAMED_TWICE = "another row names the same bid";
+
     private final Planner planner;
     private final View view;
     private final Finder finder;
@@ -49,7 +51,7 @@ final class Changing {
                 .forEachOrdered(row -> {
                     BidName bid = name.apply(rows.get(row));
                     if (bid.isOnlyLot() && !namedAlone.add(bid.lot())) {
-                        planner.mistake(bid.mistake("another row names the same bid"));
+                        planner.mistake(bid.row(), bid.mistake(NAMED_TWICE));
                     } else {
                         plan.apply(rows.get(row)).ifPresent(step -> steps.put(row, step));
                     }
@@ -70,6 +72,9 @@ final class Changing {
         if (found.lines().stream().noneMatch(LineView::isLive)) {
             boolean known = Stream.concat(found.lines().stream(), found.former().stream())
                     .anyMatch(line -> line.shown().isPresent());
+            if (finder.find(name, Set.of()).lines().stream().anyMatch(LineView::isLive)) {
+                return mistake(name, NAMED_TWICE);
+            }
             return known ? withdrawn(name) : mistake(name, "no bid has " + name.describe());
         }
         return only(name, found.lines()).flatMap(line -> {
@@ -134,7 +139,7 @@ final class Changing {
             return Optional.of(passOver(name, found.former().getFirst()));
         }
         return mistake(
-                name, found.lines().isEmpty() ? "no bid has " + name.describe() : "another row names the same bid");
+                name, finder.find(name, Set.of()).lines().isEmpty() ? "no bid has " + name.describe() : NAMED_TWICE);
     }
 
     /** A first bid may be on its way from another machine, and no read shows it yet. */
@@ -169,7 +174,7 @@ final class Changing {
         }
         LineView line = lines.getFirst();
         if (!claimed.add(line.id())) {
-            return mistake(name, "another row names the same bid");
+            return mistake(name, NAMED_TWICE);
         }
         if (name.isOnlyLot() || name.equals(BidName.of(line.id().lot()))) {
             planner.watch(line.id().lot());
@@ -193,7 +198,7 @@ final class Changing {
     }
 
     private <T> Optional<T> mistake(BidName name, String problem) {
-        planner.mistake(name.mistake(problem));
+        planner.mistake(name.row(), name.mistake(problem));
         return Optional.empty();
     }
 }

@@ -143,7 +143,14 @@ final class Command {
         Survey.Reading reading = Survey.await(answer, answered ? patience : BRIEF);
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
-        return auction.look(view -> new Verdicts(stored, view, reading).outcome(unwritten));
+        return auction.look(view -> {
+            Verdicts verdicts = new Verdicts(
+                    stored.planned(), stored.sealed(), view, reading.doubt(), auction.trader.client.clock().strays());
+            Caveats caveats = auction.caveats(view, reading, verdicts.unexpected(), unwritten);
+            Optional<String> doubt = caveats.doubt().or(verdicts::unconfirmedBeside);
+            return new Outcome(
+                    view.auction(), verdicts.rows(), new Caveats(doubt, caveats.excess(), caveats.alerts(), caveats.notes()));
+        });
     }
 
     /** Whether it was sealed without the validators' time, or for a key or a listing that has since proved to be out of use. */

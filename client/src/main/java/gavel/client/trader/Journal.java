@@ -23,14 +23,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /**
- * A file of facts that only grows, and that several processes may share. Each write is one frame: a marker, the version, a
- * length, the facts and a checksum. A reader passes over whatever is not a whole frame, so a crash leaves nothing to
+ * A file of facts that only grows, and that several processes may share. Each write is one frame: a marker, the version, the
+ * length twice, the facts and a checksum. A reader passes over whatever is not a whole frame, so a crash leaves nothing to
  * repair. Thread-safe.
  */
 final class Journal {
     private static final long MARKER = 0x676176656c2d6a21L;
     private static final int VERSION = 1;
-    private static final int HEAD = Long.BYTES + 2 * Integer.BYTES;
+    private static final int LENGTH_AT = Long.BYTES + Integer.BYTES;
+    private static final int HEAD = LENGTH_AT + 2 * Integer.BYTES;
     private static final Domain CHECKSUM = new Domain("trader-journal");
 
     private final Path path;
@@ -138,7 +139,7 @@ final class Journal {
     private static byte[] frame(List<? extends Fact> facts) {
         byte[] content = Wire.encode(new Fact.Batch(List.copyOf(facts)));
         ByteBuffer out = ByteBuffer.allocate(HEAD + content.length + Digest.SIZE);
-        out.putLong(MARKER).putInt(VERSION).putInt(content.length).put(content);
+        out.putLong(MARKER).putInt(VERSION).putInt(content.length).putInt(~content.length).put(content);
         return out.put(CHECKSUM.hashRaw(out.array(), 0, out.position()).bytes()).array();
     }
 
@@ -165,7 +166,7 @@ final class Journal {
     /** Where the next whole frame begins, or else the limit. */
     private static int next(ByteBuffer in, int from) {
         for (int at = from; at + HEAD <= in.limit(); at++) {
-            if (in.getLong(at) == MARKER && claimedEnd(in, at) <= in.limit()) {
+            if (isHead(in, at) && claimedEnd(in, at) <= in.limit()) {
                 int sum = (int) claimedEnd(in, at) - Digest.SIZE;
                 if (CHECKSUM.hashRaw(in.array(), at, sum - at).equals(Digest.read(in.array(), sum))) {
                     return at;
@@ -177,11 +178,16 @@ final class Journal {
 
     /** Whether these bytes are none, or the start of a write that never finished and so was never acted on. */
     private static boolean isCutShort(ByteBuffer in, int from, int to) {
-        return to - from < HEAD || (in.getLong(from) == MARKER && claimedEnd(in, from) > to);
+        return to - from < HEAD || (isHead(in, from) && claimedEnd(in, from) > to);
+    }
+
+    /** A changed length must not pass for a write that was cut short. */
+    private static boolean isHead(ByteBuffer in, int at) {
+        return in.getLong(at) == MARKER && in.getInt(at + LENGTH_AT) == ~in.getInt(at + LENGTH_AT + Integer.BYTES);
     }
 
     private static long claimedEnd(ByteBuffer in, int at) {
-        return Integer.toUnsignedLong(in.getInt(at + HEAD - Integer.BYTES)) + at + HEAD + Digest.SIZE;
+        return Integer.toUnsignedLong(in.getInt(at + LENGTH_AT)) + at + HEAD + Digest.SIZE;
     }
 
     private static byte[] read(RandomAccessFile file, long from, long to) throws IOException {

@@ -25,7 +25,8 @@ final class Placing {
     private static final int SHOWN_BESIDE = 10;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private record Said(Money amount, long mark) {}
+    /** @param deposit empty for any */
+    private record Said(Money amount, long mark, Optional<Money> deposit) {}
 
     private record Twins(Money amount, String reference) {}
 
@@ -49,7 +50,7 @@ final class Placing {
             planner.noteDeposit(wish.amount(), wish.deposit());
             Optional<String> unlisted = planner.unlisted(wish.lot());
             if (unlisted.isPresent()) {
-                planner.mistake(wish.mistake("lot", unlisted.get()));
+                planner.mistake(wish.row(), wish.mistake("lot", unlisted.get()));
             } else {
                 byLot.computeIfAbsent(wish.lot(), _ -> new ArrayList<>()).add(row);
             }
@@ -66,7 +67,8 @@ final class Placing {
         private final Set<Line> taken = new HashSet<>();
 
         private final Map<Said, Set<LineView>> everSaid = new HashMap<>();
-        private final Map<Twins, Iterator<LineView>> unmatched = new HashMap<>();
+        private final Map<Map.Entry<Twins, Optional<Money>>, Iterator<LineView>> unmatched = new HashMap<>();
+ private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
         private final Map<Twins, Integer> nextTwin = new HashMap<>();
         private final Map<String, Money> amountByReference = new HashMap<>();
         private final Map<Long, Word> wantedByMark = new HashMap<>();
@@ -77,61 +79,64 @@ final class Placing {
                 line.top().filter(_ -> line.isWanted()).ifPresent(top -> wantedByMark.put(top.mark, top));
                 for (Word word : line.all()) {
                     if (word.amount.isPresent() && (word.isOwn() || !word.isVoided())) {
-                        everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark), _ -> new LinkedHashSet<>())
-                                .add(line);
+                        for (Optional<Money> deposit : List.of(Optional.of(word.deposit), Optional.<Money>empty())) {
+everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> new LinkedHashSet<>()).add(line);
+}
                     }
                 }
             }
         }
 
         void place(List<Integer> rows) {
-            List<Integer> fresh = new ArrayList<>();
+            List<Integer> left = new ArrayList<>();
             for (int row : rows) {
-                Wish wish = wishes.get(row);
-                if (!wish.line().isEmpty()) {
-                    onItsLine(row, line(Line.parse(wish.line())));
+                String line = wishes.get(row).line();
+                if (line.isEmpty()) {
+                    left.add(row);
+                } else {
+                    onItsLine(row, line(Line.parse(line)));
                 }
             }
             Set<Line> numbered = Set.copyOf(taken);
-            for (int row : rows) {
-                Wish wish = wishes.get(row);
-                if (wish.line().isEmpty()) {
-                    Iterator<LineView> earlier = unmatched.computeIfAbsent(
-                            twins(wish),
-                            _ -> thatHaveHad(wish)
-                                    .filter(line -> !numbered.contains(line.id().line()))
-                                    .iterator());
-                    if (earlier.hasNext()) {
-                        repeat(row, earlier.next());
-                    } else {
-                        fresh.add(row);
-                    }
-                }
-            }
-            if (!fresh.isEmpty()) {
-                placeFresh(fresh);
+            // Twins may differ in their deposits, and each must then find its own bid.
+            left.removeIf(row -> wishes.get(row).deposit().isPresent() && repeats(row, wishes.get(row).deposit(), numbered));
+            left.removeIf(row -> repeats(row, Optional.empty(), numbered));
+            if (!left.isEmpty()) {
+                placeFresh(left);
             }
         }
 
         private void onItsLine(int row, LineView line) {
             Wish wish = wishes.get(row);
             if (!taken.add(line.id().line())) {
-                planner.mistake(wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
-            } else if (marks(wish).stream()
-                    .anyMatch(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark), Set.of())
-                            .contains(line))) {
+                planner.mistake(wish.row(), wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
+            } else if (thatHaveHad(wish, Optional.empty()).anyMatch(lines -> lines.contains(line))) {
                 repeat(row, line);
             } else {
                 seal(row, line, List.of(), List.of());
             }
         }
 
-        /** Those that still want the bid come first, so that a twin that was withdrawn does not hide one that stands. */
-        private Stream<LineView> thatHaveHad(Wish wish) {
-            return marks(wish).stream()
-                    .flatMap(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark), Set.of()).stream())
-                    .distinct()
-                    .sorted(Comparator.comparing(line -> !line.isWanted()));
+        /** Plans the row as a repeat, if a line has had its words that none of its twins has taken. */
+        private boolean repeats(int row, Optional<Money> deposit, Set<Line> numbered) {
+            Wish wish = wishes.get(row);
+            // A twin that was withdrawn must not hide one that stands.
+            Iterator<LineView> lines = unmatched.computeIfAbsent(Map.entry(twins(wish), deposit), _ -> thatHaveHad(wish, deposit)
+                    .flatMap(Set::stream)
+                    .sorted(Comparator.comparing(line -> !line.isWanted()))
+                    .iterator());
+            while (lines.hasNext()) {
+                LineView line = lines.next();
+                if (!numbered.contains(line.id().line()) && matched.add(Map.entry(twins(wish), line))) {
+                    repeat(row, line);
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private Stream<Set<LineView>> thatHaveHad(Wish wish, Optional<Money> deposit) {
+            return marks(wish).stream().map(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark, deposit), Set.of()));
         }
 
         private void repeat(int row, LineView line) {
@@ -153,10 +158,10 @@ final class Placing {
                 seal(row, line, List.of(), List.of());
                 return;
             } else if (stands && newDeposit) {
-                planner.mistake(wish.mistake(
+                planner.mistake(wish.row(), wish.mistake(
                         "deposit", "this bid has the deposit " + top.deposit + ": replace it to change that"));
             } else if (check.obstacle().isPresent()) {
-                planner.mistake(wish.mistake(
+                planner.mistake(wish.row(), wish.mistake(
                         "amount",
                         "this bid has been replaced, and " + check.obstacle().get()));
             } else if (top.isUntimed() && stands) {
@@ -227,7 +232,7 @@ final class Placing {
                     .findFirst()
                     .or(() -> Optional.ofNullable(amountByReference.putIfAbsent(wish.reference(), wish.amount())))
                     .filter(amount -> !wish.reference().isEmpty() && !amount.equals(wish.amount()));
-            other.ifPresent(amount -> planner.mistake(wish.mistake(
+            other.ifPresent(amount -> planner.mistake(wish.row(), wish.mistake(
                     "reference",
                     "the bid of %s on this lot has the same reference: replace that bid, or give a new reference"
                             .formatted(amount))));
@@ -255,7 +260,7 @@ final class Placing {
             Optional<Money> deposit = wish.deposit().or(() -> planner.standardDeposit(planner.setting.terms(), lot));
             Optional<String> uncovered = Planner.uncovered(amount, deposit);
             if (uncovered.isPresent()) {
-                planner.mistake(wish.mistake(deposit.isEmpty() ? "deposit" : "amount", uncovered.get()));
+                planner.mistake(wish.row(), wish.mistake(deposit.isEmpty() ? "deposit" : "amount", uncovered.get()));
                 return;
             }
             List<Slip> slips = new ArrayList<>(known);

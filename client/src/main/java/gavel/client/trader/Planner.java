@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import java.util.TreeMap;
+
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Listing;
@@ -52,7 +54,7 @@ final class Planner {
     final Consent consent;
 
     private final List<Step> steps = new ArrayList<>();
-    private final List<String> mistakes = new ArrayList<>();
+    private final Map<Long, List<String>> mistakesByRow = new TreeMap<>();
     private final Map<LineId, Draft> drafts = new LinkedHashMap<>();
     private final Map<LineId, Word> resends = new LinkedHashMap<>();
     private final Map<String, Set<Line>> expected = new HashMap<>();
@@ -88,8 +90,8 @@ final class Planner {
         steps.add(step);
     }
 
-    void mistake(String mistake) {
-        mistakes.add(mistake);
+    void mistake(Optional<Long> row, String mistake) {
+        mistakesByRow.computeIfAbsent(row.orElse(Long.MAX_VALUE), _ -> new ArrayList<>()).add(mistake);
     }
 
     void send(Draft draft) {
@@ -234,7 +236,7 @@ final class Planner {
                     .mapToLong(draft -> draft.deposit().cents() - view.present().heldCents(draft.id()))
                     .mapToObj(cents -> BigInteger.valueOf(Math.max(0, cents)))
                     .reduce(BigInteger.ZERO, BigInteger::add);
-            setting.funds().lack(rises).ifPresent(mistakes::add);
+            setting.funds().lack(rises).ifPresent(lack -> mistake(Optional.empty(), lack));
         }
         drafts.values().stream()
                 .filter(draft -> draft.amount().isPresent()
@@ -257,6 +259,7 @@ final class Planner {
                 .flatMap(restates -> byRestating.getOrDefault(restates, List.of()).stream())
                 .toList();
         resends.keySet().removeAll(drafts.keySet());
+        List<String> mistakes = mistakesByRow.values().stream().flatMap(List::stream).toList();
         return new Planned(steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), expected);
     }
 }

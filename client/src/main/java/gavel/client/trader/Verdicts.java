@@ -1,5 +1,8 @@
 package gavel.client.trader;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
@@ -23,38 +26,55 @@ final class Verdicts {
         }
     }
 
-    private final Command.Stored stored;
+    private final Planner.Planned planned;
     private final View view;
-    private final Survey.Reading reading;
+    private final Optional<String> doubt;
+    private final Optional<String> strays;
     private final Map<LineId, Word> words = new HashMap<>();
     private final Set<Word> sealed;
-    private final Set<LineId> shown = new HashSet<>();
+    private final Set<LineId> shown;
 
-    Verdicts(Command.Stored stored, View view, Survey.Reading reading) {
-        this.stored = stored;
+    /**
+     * @param doubt why that read did not reach a quorum, if it did not
+     * @param strays which validators' clocks are wrong, which would explain a missing receipt
+     */
+    Verdicts(Planner.Planned planned, List<Word> sealed, View view, Optional<String> doubt, Optional<String> strays) {
+        this.planned = planned;
         this.view = view;
-        this.reading = reading;
-        this.sealed = Set.copyOf(stored.sealed());
-        stored.words().forEach(word -> words.put(word.id, word));
+        this.doubt = doubt;
+        this.strays = strays;
+        this.sealed = Set.copyOf(sealed);
+        this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toSet());
+        Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> words.put(word.id, word));
     }
 
-    Outcome outcome(List<String> unwritten) {
-        List<Outcome.Row> rows =
-                stored.planned().steps().stream().map(this::row).toList();
-        Caveats caveats = stored.auction().caveats(view, reading, unexpected(), unwritten);
+    List<Outcome.Row> rows() {
+        return planned.steps().stream().map(this::row).toList();
+    }
+
+    /** For what the plan sent beside its steps, such as the copies of withdrawals. */
+    Optional<String> unconfirmedBeside() {
         long open = words.values().stream()
                 .filter(word -> !shown.contains(word.id) && view.counts(word) && !word.isProven() && !word.hasFailed())
                 .count();
-        Optional<String> doubt = caveats.doubt()
-                .or(() -> Optional.of(open + " earlier instructions were sent again, and have no receipt yet")
-                        .filter(_ -> open > 0));
-        return new Outcome(
-                view.auction(), rows, new Caveats(doubt, caveats.excess(), caveats.alerts(), caveats.notes()));
+        return Optional.of("earlier instructions were sent again, and %d of them have no receipt yet".formatted(open))
+                .filter(_ -> open > 0);
+    }
+
+    /** Another machine may have bid on a lot since the plan, or before it and unseen. */
+    List<String> unexpected() {
+        return planned.expected().entrySet().stream()
+                .flatMap(lot -> view.on(lot.getKey()).stream()
+                        .filter(line -> !shown.contains(line.id())
+                                && !lot.getValue().contains(line.id().line())))
+                .flatMap(line -> line.possibleBid().stream())
+                .map(bid -> "the account has another bid%s on %s, in slot %s"
+                        .formatted(bid.amount.map(amount -> " of " + amount).orElse(""), bid.id.lot(), bid.slot))
+                .toList();
     }
 
     private Outcome.Row row(Step step) {
-        LineView line = view.line(new LineId(step.lot(), Line.parse(step.line())));
-        shown.add(line.id());
+        LineView line = view.line(line(step));
         if (step.action() == Action.LEAVE_OUT) {
             return new Outcome.Row(step, Verdict.LEFT_OUT, line.bid(), step.whyLeftOut());
         }
@@ -92,32 +112,23 @@ final class Verdicts {
                 || since.stream().anyMatch(later -> !later.hasFailed() && !later.saysTheSame(word))) {
             return new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
         } else if (since.stream().noneMatch(later -> view.counts(later) && later.isProven())) {
-            Optional<String> strays = stored.auction().trader.client.clock().strays();
             return new Judged(
                     Verdict.UNCONFIRMED,
                     word.against
                             .map(reason -> "not taken so far: " + reason.explanation())
                             .orElse("it has no receipt yet"
                                     + strays.map(it -> ", and " + it).orElse("")));
-        } else if (reading.doubt().isPresent()) {
+        } else if (doubt.isPresent()) {
             return new Judged(
                     Verdict.UNCONFIRMED,
-                    "it has a receipt, but " + reading.doubt().get());
+                    "it has a receipt, but " + doubt.get());
         } else if (word.isUntimed() && sealed.contains(word)) {
             return new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED);
         }
         return new Judged(Verdict.DONE, Optional.empty());
     }
 
-    /** Another machine may have bid on a lot since the plan, or before it and unseen. */
-    private List<String> unexpected() {
-        return stored.planned().expected().entrySet().stream()
-                .flatMap(lot -> view.on(lot.getKey()).stream()
-                        .filter(line -> !shown.contains(line.id())
-                                && !lot.getValue().contains(line.id().line())))
-                .flatMap(line -> line.possibleBid().stream())
-                .map(bid -> "the account has another bid%s on %s, in slot %s"
-                        .formatted(bid.amount.map(amount -> " of " + amount).orElse(""), bid.id.lot(), bid.slot))
-                .toList();
+    private static LineId line(Step step) {
+        return new LineId(step.lot(), Line.parse(step.line()));
     }
 }

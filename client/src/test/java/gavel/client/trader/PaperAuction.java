@@ -1,0 +1,307 @@
+package gavel.client.trader;
+
+import gavel.client.ScriptedCluster;
+import gavel.client.Times;
+import gavel.client.trader.Outcome.Verdict;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.AccountLines;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.quorum.Certificate;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * One account's auction with no cluster and no disk: real entries, planned and judged by the real code, and a list in place
+ * of the validators. The lots are north, south and east, with a deposit of 500, and north has a range of 10 to 400.
+ */
+final class PaperAuction {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Cluster CLUSTER = cluster();
+
+    /** What becomes of a command's entries. */
+    enum Way {
+        CONFIRMED,
+        /** A validator has them, and no read shows them until they {@link #arrive}. */
+        HELD,
+        /** Nothing is read, and nothing is sent. */
+        OUTAGE
+    }
+
+    record Sent(Digest auction, Entries entry) {}
+
+    SigningKey key = SigningKey.generate(RANDOM);
+    Money funds = money(10_000);
+    final List<Sent> held = new ArrayList<>();
+
+    private final List<Listing> listings = new ArrayList<>();
+    private final Map<Sent, Fact.Receipts> cut = new LinkedHashMap<>();
+    private final Map<Digest, List<VerifyingKey>> voided = new HashMap<>();
+    private long timeNs = Times.toNs(Instant.parse("2027-03-01T09:00:00Z"));
+
+    PaperAuction() {
+        postpone();
+    }
+
+    static Money money(long euros) {
+        return new Money(euros * 100);
+    }
+
+    void postpone() {
+        postpone(500, "north", "south", "east");
+    }
+
+    void postpone(long deposit, String... lots) {
+        listings.add(new Listing(
+                "day",
+                timeNs + listings.size(),
+                Stream.of(lots)
+                        .map(lot -> lot.equals("north")
+                                ? new Listing.Lot(lot, Optional.of(money(deposit)), money(10), money(400))
+                                : new Listing.Lot(lot, Optional.of(money(deposit)), Money.ZERO, Money.MAX))
+                        .toList()));
+    }
+
+    /** A planned change, which only later listings take. */
+    void changeKey() {
+        key = SigningKey.generate(RANDOM);
+    }
+
+    void revokeKey() {
+        voided.computeIfAbsent(id(), _ -> new ArrayList<>()).add(key.verifyingKey());
+        changeKey();
+    }
+
+    void arrive() {
+        held.forEach(this::take);
+        held.clear();
+    }
+
+    /** What the rules of the tally make of the present listing's cut, as "north 50". It does not use the view. */
+    List<String> standing() {
+        List<Entries> entries = cut.keySet().stream()
+                .filter(sent -> sent.auction().equals(id()) && sent.entry().key(0).equals(key.verifyingKey()))
+                .map(Sent::entry)
+                .toList();
+        List<AccountLines.Entry> rows = entries.stream()
+                .map(entry -> AccountLines.Entry.of(
+                        entry, 0, entry.slot(id(), 0, 0), new Sealer(CLUSTER, id()).readBack(key, entry)[0]))
+                .toList();
+        return new AccountLines(rows)
+                .standing()
+                .mapToObj(rows::get)
+                .map(row -> listings.getLast().lots().get(row.lot()).name() + " " + row.amountCents() / 100)
+                .sorted()
+                .toList();
+    }
+
+    Machine machine() {
+        return new Machine();
+    }
+
+    private Digest id() {
+        return listings.getLast().id(CLUSTER);
+    }
+
+    private void take(Sent sent) {
+        timeNs += 1_000_000;
+        MerkleTree tree = sent.entry().tree();
+        ReceiptHeader header = new ReceiptHeader(
+                sent.auction(), 0, new LaneId(1, 1), 2, 1, 0, tree.root(), new ReceiptHeader.Link(Digest.ZERO, tree.root(), timeNs));
+        Fact.Leaf leaf = new Fact.Leaf(sent.entry().slot(sent.auction(), 0, 0), tree.path(0));
+        cut.putIfAbsent(sent, new Fact.Receipts(new CertifiedHeader(header, new Certificate(List.of())), List.of(leaf)));
+    }
+
+    private static Cluster cluster() {
+        try (ScriptedCluster scripted = new ScriptedCluster()) {
+            return scripted.cluster;
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** A folder, which starts with the account's present key and nothing else. */
+    final class Machine {
+        final List<SigningKey> keys = new ArrayList<>(List.of(key));
+        boolean writeOnly;
+
+        /** How far this machine's clock is ahead. */
+        long aheadNs;
+
+        private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
+        private List<Listing> known = List.of();
+        private long readNs;
+
+        Machine backup() {
+            Machine copy = new Machine();
+            copy.keys.clear();
+            copy.keys.addAll(keys);
+            facts.forEach((auction, some) -> copy.facts.put(auction, new ArrayList<>(some)));
+            copy.known = known;
+            copy.readNs = readNs;
+            return copy;
+        }
+
+        List<Outcome.Row> send(Request request, Slip.Kind... allowed) {
+            return send(Way.CONFIRMED, request, allowed);
+        }
+
+        List<Outcome.Row> send(Way way, Request request, Slip.Kind... allowed) {
+            Setting setting = setting(way);
+            return carryOut(way, setting, Planner.plan(setting, request, Consent.of(allowed)));
+        }
+
+        Planner.Planned plan(Request request, Consent consent) {
+            return Planner.plan(setting(Way.CONFIRMED), request, consent);
+        }
+
+        void resend() {
+            Setting setting = setting(Way.CONFIRMED);
+            var _ = carryOut(Way.CONFIRMED, setting, Planner.finishing(setting));
+        }
+
+        List<OwnBid> bids() {
+            return setting(Way.CONFIRMED).view().lines().flatMap(line -> line.bid().stream()).toList();
+        }
+
+        /** As "north 50 acknowledged". */
+        List<String> list() {
+            return bids().stream()
+                    .map(bid -> "%s %s %s"
+                            .formatted(bid.lot(), bid.amount().map(it -> "" + it.cents() / 100).orElse("?"), bid.describe()))
+                    .toList();
+        }
+
+        Setting setting(Way way) {
+            timeNs += 1_000_000_000;
+            if (way != Way.OUTAGE) {
+                read();
+            }
+            View view = view();
+            Digest id = view.auction().id();
+            return new Setting(
+                    view,
+                    view.present().terms().orElseThrow(),
+                    new KeySecrets(key, id),
+                    Optional.empty(),
+                    new Funds(funds, view.present().heldCents()),
+                    readNs,
+                    way != Way.OUTAGE,
+                    false,
+                    timeNs + aheadNs,
+                    timeNs + aheadNs,
+                    Optional.empty(),
+                    Optional.empty(),
+                    writeOnly);
+        }
+
+        List<Outcome.Row> carryOut(Way way, Setting setting, Planner.Planned planned) {
+            if (!planned.isClean()) {
+                throw new NothingSent(planned.mistakes(), planned.unallowed());
+            }
+            Words present = setting.view().present();
+            List<Fact.Sealed> sealed = new Sealing(CLUSTER, present.auction(), 0).seal(planned.drafts(), key, setting);
+            facts(present.auction()).addAll(sealed);
+            List<Word> words = sealed.stream().map(present::add).toList();
+            List<Sent> sent = Stream.concat(words.stream(), planned.resends().stream())
+                    .map(word -> new Sent(present.auction(), word.entry))
+                    .toList();
+            switch (way) {
+                case CONFIRMED -> sent.forEach(PaperAuction.this::take);
+                case HELD -> held.addAll(sent);
+                case OUTAGE -> {}
+            }
+            if (way != Way.OUTAGE) {
+                read();
+                facts(present.auction()).forEach(present::apply);
+            }
+            View after = new View(setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
+            Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE);
+            return new Verdicts(planned, words, after, doubt, Optional.empty()).rows();
+        }
+
+        private void read() {
+            known = List.copyOf(listings);
+            readNs = timeNs;
+            for (Listing listing : known) {
+                Digest id = listing.id(CLUSTER);
+                Set<Fact> all = new LinkedHashSet<>(facts(id));
+                all.add(new Fact.Listed(listing));
+                all.add(new Fact.Read(0, voided.getOrDefault(id, List.of()).stream().toList(), true, 0));
+                cut.forEach((sent, receipt) -> {
+                    if (sent.auction().equals(id)) {
+                        all.addAll(new Sealing(CLUSTER, id, 0).readBack(sent.entry(), keys, listing));
+                        all.add(receipt);
+                    }
+                });
+                facts.put(id, new ArrayList<>(all));
+            }
+        }
+
+        private View view() {
+            List<Words> all = known.stream()
+                    .map(listing -> {
+                        Words words = new Words(listing.id(CLUSTER), 0);
+                        facts(words.auction()).forEach(words::apply);
+                        return words;
+                    })
+                    .toList();
+            AuctionInfo info = new AuctionInfo(all.getLast().auction(), "day", 1, 3, Stage.OPEN, Optional.empty());
+            return new View(info, all, Optional.of(key.verifyingKey()), keys);
+        }
+
+        private List<Fact> facts(Digest auction) {
+            return facts.computeIfAbsent(auction, _ -> new ArrayList<>());
+        }
+    }
+
+    static Wish wish(String lot, long euros, String reference) {
+        return Wish.of(lot, money(euros), Optional.empty(), reference);
+    }
+
+    static Request place(String lot, long... euros) {
+        return new Request.Place(LongStream.of(euros).mapToObj(it -> wish(lot, it, "")).toList());
+    }
+
+    static Request place(Wish... wishes) {
+        return new Request.Place(List.of(wishes));
+    }
+
+    static Request replace(String which, long euros) {
+        return new Request.Replace(List.of(new Repricing(BidName.of(which), money(euros), Optional.empty())));
+    }
+
+    static Request withdraw(String which) {
+        return new Request.Withdraw(List.of(BidName.of(which)));
+    }
+
+    static Request again(BidName... without) {
+        return new Request.Again(List.of(without));
+    }
+
+    static List<Verdict> verdicts(List<Outcome.Row> rows) {
+        return rows.stream().map(Outcome.Row::verdict).toList();
+    }
+}

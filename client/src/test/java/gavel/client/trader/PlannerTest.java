@@ -1,0 +1,202 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.Money;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static gavel.client.trader.PaperAuction.again;
+import static gavel.client.trader.PaperAuction.money;
+import static gavel.client.trader.PaperAuction.place;
+import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.wish;
+import static gavel.client.trader.PaperAuction.withdraw;
+import gavel.client.trader.PaperAuction.Machine;
+import gavel.client.trader.PaperAuction.Way;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlannerTest {
+    private final PaperAuction auction = new PaperAuction();
+    private final Machine main = auction.machine();
+
+    private static Wish withDeposit(String lot, long cents, long depositCents) {
+        return Wish.of(lot, new Money(cents), Optional.of(new Money(depositCents)), "");
+    }
+
+    private List<Slip.Kind> unallowed(Request request, Consent consent) {
+        return main.plan(request, consent).unallowed().stream().map(Slip::kind).toList();
+    }
+
+    private List<String> mistakes(Request request) {
+        return main.plan(request, Consent.of(Slip.Kind.values())).mistakes();
+    }
+
+    @Test
+    void consentToOneSlipAllowsNoOther() {
+        main.send(place("north", 100));
+        Request request = place(withDeposit("north", 45_000, 45_001));
+        assertThat(unallowed(request, Consent.NONE))
+                .containsExactly(Slip.Kind.FURTHER, Slip.Kind.RANGE, Slip.Kind.DEPOSIT);
+        assertThat(unallowed(request, Consent.of(Slip.Kind.RANGE)))
+                .containsExactly(Slip.Kind.FURTHER, Slip.Kind.DEPOSIT);
+    }
+
+    @Test
+    void consentToAPreviewDoesNotCoverABidThatHasComeSince() {
+        main.send(place("south", 100));
+        Planner.Planned shown = main.plan(place("south", 200), Consent.NONE);
+        Consent consent = Consent.to(new Plan(shown.steps(), shown.mistakes(), Optional.empty()));
+        assertThat(unallowed(place("south", 200), consent)).isEmpty();
+        auction.machine().send(place("south", 300), Slip.Kind.FURTHER);
+        assertThat(unallowed(place("south", 200), consent)).containsExactly(Slip.Kind.FURTHER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "123450, 123450, true",
+        "123450, 123451, true",
+        "123450, 130000, true",
+        "123450, 135795, true",
+        "123450, 150000, false",
+        "49999, 50000, false"
+    })
+    void aDepositJustAboveItsAmountIsASlipUnlessItIsTheListedOne(long cents, long depositCents, boolean slip) {
+        assertThat(unallowed(place(withDeposit("south", cents, depositCents)), Consent.NONE))
+                .hasSize(slip ? 1 : 0);
+    }
+
+    @Test
+    void aDepositThatWasNotChosenForTheAmountIsNoSlip() {
+        main.send(place(withDeposit("south", 99_000, 100_000), withDeposit("east", 20_000, 100_000)));
+        assertThat(unallowed(replace("east", 999), Consent.NONE)).isEmpty();
+    }
+
+    @Test
+    void everyMistakeIsNamedAndNoConsentAllowsIt() {
+        assertThat(mistakes(place(wish("west", 1, ""), wish("south", 501, ""), wish("east", 1, "a"), wish("east", 2, "a"))))
+                .satisfiesExactly(
+                        it -> assertThat(it).contains("no lot west"),
+                        it -> assertThat(it).contains("above the deposit"),
+                        it -> assertThat(it).contains("same reference"));
+    }
+
+    @Test
+    void aDepositThatGoesDownFreesNothingForOneThatGoesUp() {
+        auction.funds = money(1_000);
+        main.send(place(wish("south", 100, ""), wish("east", 100, "")));
+        Request swap = new Request.Replace(List.of(
+                new Repricing(BidName.of("south"), money(100), Optional.of(money(200))),
+                new Repricing(BidName.of("east"), money(100), Optional.of(money(800)))));
+        assertThat(mistakes(swap)).containsExactly("the deposits come to 300.00, and the account has 0.00 free");
+        assertThat(mistakes(replace("south", 50))).isEmpty();
+    }
+
+    @Test
+    void aBidHoldsItsDepositUntilItsWithdrawalHasAReceipt() {
+        auction.funds = money(500);
+        main.send(place("south", 100));
+        main.send(Way.HELD, withdraw("south"));
+        assertThat(main.list()).containsExactly("south 100 unconfirmed");
+        assertThat(mistakes(place("east", 100))).hasSize(1);
+        auction.arrive();
+        assertThat(mistakes(place("east", 100))).isEmpty();
+    }
+
+    @Test
+    void aRepeatedWithdrawalLeavesTheNewBidThatHasTakenItsLine() {
+        main.send(place(wish("south", 100, "a")));
+        main.send(withdraw("a"));
+        main.send(place(wish("south", 200, "b")));
+        assertThat(verdicts(main.send(withdraw("a")))).containsExactly(Verdict.PASSED_OVER);
+        assertThat(mistakes(replace("a", 50))).singleElement().asString().contains("was withdrawn");
+        assertThat(auction.standing()).containsExactly("south 200");
+    }
+
+    @Test
+    void aRowWithOnlyALotMeansTheBidThatNoOtherRowNames() {
+        main.send(place(wish("south", 100, ""), wish("south", 200, "b")));
+        assertThat(mistakes(withdraw("south"))).singleElement().asString().contains("2 bids");
+        Request file = new Request.Withdraw(List.of(BidName.of("south", ""), BidName.of("south", "b")));
+        assertThat(verdicts(main.send(file))).containsExactly(Verdict.DONE, Verdict.DONE);
+        assertThat(verdicts(main.send(file))).containsExactly(Verdict.DONE, Verdict.DONE);
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void aNumberedLineIsTakenAsGiven() {
+        main.send(place(wish("south", 100, "").onLine("7"), wish("south", 200, "").onLine("8")));
+        main.send(place(wish("south", 150, "").onLine("8")));
+        assertThat(main.bids()).extracting(OwnBid::line).containsExactly("7", "8");
+        assertThat(auction.standing()).containsExactly("south 100", "south 150");
+    }
+
+    @Test
+    void onlyTheRowThatHasChangedSinceItsPreviewIsLeftOut() {
+        main.send(place(wish("south", 100, ""), wish("east", 100, "")));
+        List<Repricing> file = Stream.of("south", "east")
+                .map(lot -> main.plan(replace(lot, 50), Consent.NONE).steps().getFirst())
+                .map(step -> new Repricing(step.name(), money(50), Optional.empty(), step.latest()))
+                .toList();
+        auction.machine().send(replace("south", 70));
+        assertThat(verdicts(main.send(new Request.Replace(file)))).containsExactly(Verdict.LEFT_OUT, Verdict.DONE);
+        assertThat(auction.standing()).containsExactly("east 50", "south 70");
+    }
+
+    @Test
+    void whatWaitsIsListedWhenFundsAreShortAndCanBePartlyLeftOut() {
+        auction.funds = money(1_000);
+        main.send(place(wish("south", 100, ""), wish("east", 100, "")));
+        auction.postpone(800, "south", "east");
+        Planner.Planned all = main.plan(again(), Consent.NONE);
+        assertThat(all.steps()).extracting(Step::deposit).containsExactly(money(800), money(800));
+        assertThat(all.mistakes()).hasSize(1);
+        main.send(again(BidName.of("south")));
+        assertThat(main.list()).containsExactly("south 100 waiting", "east 100 acknowledged");
+    }
+
+    @Test
+    void aBidThatWaitsCanBeChangedWithdrawnOrBidOver() {
+        main.send(place(wish("north", 100, ""), wish("south", 100, ""), wish("east", 100, "")));
+        auction.postpone();
+        main.send(replace("north", 50));
+        main.send(withdraw("south"));
+        main.send(place("east", 70));
+        main.send(again());
+        assertThat(auction.standing()).containsExactly("east 70", "north 50");
+    }
+
+    @Test
+    void aChangeFromAnOutageIsTheLastWordAfterAPostponement() {
+        main.send(place("north", 100));
+        main.send(Way.OUTAGE, replace("north", 50));
+        auction.postpone();
+        main.send(again());
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aChangeWithoutTheValidatorsTimeIsConfirmedOnlyOnceItIsGivenAgain() {
+        main.send(place("north", 100));
+        main.send(Way.OUTAGE, replace("north", 50));
+        main.resend();
+        assertThat(main.list()).containsExactly("north 50 unconfirmed");
+        main.send(replace("north", 50));
+        assertThat(main.list()).containsExactly("north 50 acknowledged");
+    }
+
+    /** A plan that compared every row with every other would not end. */
+    @Test
+    void aFileOfTwinsOnOneLotIsPlannedOnLinesOfTheirOwn() {
+        auction.funds = Money.MAX;
+        Request file = new Request.Place(Collections.nCopies(200_000, wish("south", 100, "")));
+        assertThat(main.plan(file, Consent.NONE).drafts()).hasSize(200_000);
+    }
+}

@@ -1,0 +1,234 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Outcome.Verdict;
+import gavel.protocol.lane.Rank;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static gavel.client.trader.PaperAuction.again;
+import static gavel.client.trader.PaperAuction.money;
+import static gavel.client.trader.PaperAuction.place;
+import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.wish;
+import static gavel.client.trader.PaperAuction.withdraw;
+import gavel.client.trader.PaperAuction.Machine;
+import gavel.client.trader.PaperAuction.Way;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What two machines of one trader can do to each other. Each history runs with every kind of second folder. */
+class TwoMachinesTest {
+    enum Other {
+        BARE_KEY,
+        BACKUP,
+        SAME_FOLDER
+    }
+
+    private final PaperAuction auction = new PaperAuction();
+    private final Machine main = auction.machine();
+
+    private Machine other(Other kind) {
+        return switch (kind) {
+            case BARE_KEY -> auction.machine();
+            case BACKUP -> main.backup();
+            case SAME_FOLDER -> main;
+        };
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFirstBidThatArrivesLateLosesToALaterOneWhateverTheClocks(Other kind) {
+        Machine other = other(kind);
+        main.aheadNs = Duration.ofHours(1).toNanos();
+        assertThat(verdicts(main.send(Way.HELD, place("north", 190)))).containsExactly(Verdict.UNCONFIRMED);
+        other.aheadNs = -Duration.ofHours(1).toNanos();
+        Request lower = kind == Other.SAME_FOLDER ? replace("north", 50) : place("north", 50);
+        assertThat(verdicts(other.send(lower))).containsExactly(Verdict.DONE);
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(main.list()).containsExactly("north 50 acknowledged");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFirstBidThatArrivesLateLosesToAWithdrawal(Other kind) {
+        Machine other = other(kind);
+        main.send(Way.HELD, place(wish("north", 190, "order 1")));
+        assertThat(verdicts(other.send(withdraw("north")))).containsExactly(Verdict.DONE);
+        auction.arrive();
+        assertThat(auction.standing()).isEmpty();
+        assertThat(main.list()).containsExactly("north 190 withdrawn");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void twoHeldChangesLoseToAThird(Other kind) {
+        main.send(place("north", 100));
+        Machine other = other(kind);
+        main.send(Way.HELD, replace("north", 200));
+        main.send(Way.HELD, replace("north", 300));
+        other.send(replace("north", 50));
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aChangeFromAnOutageThatIsResentOverridesNothingLater(Other kind) {
+        main.send(place("north", 100));
+        Machine other = other(kind);
+        assertThat(verdicts(main.send(Way.OUTAGE, replace("north", 300)))).containsExactly(Verdict.UNCONFIRMED);
+        other.send(replace("north", 50));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anUnchangedPriceOverridesAHeldChangeAndKeepsItsTie(Other kind) {
+        Optional<Rank> first = main.send(place("north", 100)).getFirst().bid().orElseThrow().rank();
+        Machine other = other(kind);
+        main.send(Way.HELD, replace("north", 300));
+        other.send(replace("north", 100));
+        assertThat(other.bids().getFirst().rank()).isEqualTo(first);
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 100");
+        assertThat(other.bids().getFirst().rank().orElseThrow()).isGreaterThan(first.orElseThrow());
+    }
+
+    @Test
+    void furtherBidsFromTwoMachinesAtOnceBothStand() {
+        main.send(Way.HELD, place("south", 190), Slip.Kind.FURTHER);
+        auction.machine().send(place("south", 300), Slip.Kind.FURTHER);
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("south 190", "south 300");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
+    void eachRowOfAFileStandsOnceWhicheverOfThemASecondMachineSees(int arrived) {
+        main.send(Way.HELD, place("south", 300, 190, 190, 190));
+        List<PaperAuction.Sent> all = List.copyOf(auction.held);
+        auction.held.removeIf(sent -> (arrived >> all.indexOf(sent) & 1) == 0);
+        auction.arrive();
+        assertThat(verdicts(auction.machine().send(place("south", 190, 190, 300, 190)))).containsOnly(Verdict.DONE);
+        auction.held.addAll(all);
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("south 190", "south 190", "south 190", "south 300");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theMorningsFileDoesNotUndoAWithdrawalOrANewPrice(Other kind) {
+        Request file = place(wish("north", 100, "a"), wish("south", 200, "b"), wish("east", 300, ""));
+        Machine start = other(kind);
+        main.send(file);
+        main.send(withdraw("a"));
+        main.send(replace("b", 150));
+        for (int postponements = 0; postponements <= 2; postponements++) {
+            Machine other = kind == Other.SAME_FOLDER ? main : start.backup();
+            assertThat(verdicts(other.send(file)))
+                    .containsExactly(Verdict.PASSED_OVER, Verdict.PASSED_OVER, Verdict.DONE);
+            assertThat(auction.standing()).containsExactly("east 300", "south 150");
+            auction.postpone(500, "east", "south", "north");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void placingAgainDoesNotOverrideASlowWithdrawal(Other kind) {
+        main.send(place("north", 100));
+        Machine other = other(kind);
+        auction.postpone();
+        main.send(Way.HELD, withdraw("north"));
+        other.send(again());
+        auction.arrive();
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void aChangeFromAnOutageReachesTheNextListingThoughAnotherMachinePlacedTheOldPrice() {
+        main.send(place(wish("north", 100, ""), wish("south", 100, "")));
+        main.send(Way.OUTAGE, replace("north", 50));
+        main.send(Way.OUTAGE, withdraw("south"));
+        auction.postpone();
+        auction.machine().send(again());
+        assertThat(main.list()).containsExactly("north 100 unconfirmed", "south 100 unconfirmed");
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aReferenceThatOnlyAnotherFolderKnowsFindsItsBidAfterAPostponement() {
+        main.send(place(wish("south", 100, "a"), wish("south", 200, "b")));
+        auction.postpone(500, "south");
+        main.send(again());
+        Outcome.Row row = auction.machine().send(replace("b", 150)).getFirst();
+        assertThat(row.bid().orElseThrow().reference()).isEqualTo("b");
+        assertThat(auction.standing()).containsExactly("south 100", "south 150");
+    }
+
+    @Test
+    void placingAgainLeavesOutWhatAThiefSaidLast() {
+        main.send(place(wish("north", 100, ""), wish("south", 100, "")));
+        auction.machine().send(replace("north", 399));
+        auction.machine().send(place("east", 499));
+        auction.changeKey();
+        main.keys.add(auction.key);
+        auction.postpone();
+        assertThat(verdicts(main.send(again()))).containsExactly(Verdict.LEFT_OUT, Verdict.DONE, Verdict.LEFT_OUT);
+        assertThat(auction.standing()).containsExactly("south 100");
+        main.send(again(BidName.of("east")), Slip.Kind.OLD_KEY);
+        assertThat(auction.standing()).containsExactly("north 399", "south 100");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void afterARevocationTheFileIsSentWithTheNewKey(Other kind) {
+        Request file = place(wish("north", 100, "a"), wish("south", 200, "b"));
+        main.send(file);
+        auction.machine().send(replace("north", 399));
+        auction.machine().send(withdraw("south"));
+        auction.revokeKey();
+        main.keys.add(auction.key);
+        assertThat(verdicts(other(kind).send(file))).containsOnly(Verdict.DONE);
+        assertThat(verdicts(auction.machine().send(file))).containsOnly(Verdict.DONE);
+        assertThat(auction.standing()).containsExactly("north 100", "south 200");
+    }
+
+    @Test
+    void twoMachinesThatOverspendTogetherSeeTheExcess() {
+        auction.funds = money(800);
+        main.send(Way.HELD, place("north", 100));
+        auction.machine().send(place("south", 100));
+        auction.arrive();
+        assertThat(main.setting(Way.CONFIRMED).funds().excess()).contains(money(200));
+        main.send(withdraw("south"));
+        assertThat(main.setting(Way.CONFIRMED).funds().excess()).isEmpty();
+    }
+
+    @Test
+    void anInstructionThatAnotherOverridesBeforeItsReceiptIsReportedSo() {
+        main.send(place("north", 100));
+        Setting setting = main.setting(Way.CONFIRMED);
+        Planner.Planned planned = Planner.plan(setting, replace("north", 50), Consent.NONE);
+        auction.machine().send(replace("north", 70));
+        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, planned))).containsExactly(Verdict.OVERRIDDEN);
+    }
+
+    @Test
+    void aWriteOnlyBidIsListedElsewhereWithoutItsAmountAndCanBeWithdrawnThere() {
+        main.writeOnly = true;
+        main.send(place(wish("north", 100, "a")));
+        assertThat(main.list()).containsExactly("north 100 acknowledged");
+        assertThat(auction.machine().list()).containsExactly("north ? acknowledged");
+        auction.machine().send(withdraw("a"));
+        assertThat(main.list()).containsExactly("north 100 withdrawn");
+    }
+}
