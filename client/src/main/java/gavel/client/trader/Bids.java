@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.OwnBid.State;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.file.Evidence;
@@ -177,9 +178,14 @@ public final class Bids {
     private Statement statement(Survey.Reading reading) {
         auction.sender.collect();
         List<String> unwritten = trader.stores.flush();
+        // A revocation or a suspension may have put the bids out, and validators no longer tell this key.
+        boolean barred = reading.refusal().isPresent() && !auction.info().hasEnded();
         return auction.look(view -> new Statement(
                 view.auction(),
-                view.lines().flatMap(line -> line.bid().stream()).toList(),
+                view.lines()
+                        .flatMap(line -> line.bid().stream())
+                        .map(bid -> bid.answering("", barred && bid.state() == State.ACKNOWLEDGED))
+                        .toList(),
                 view.lines().flatMap(LineView::earlier).toList(),
                 auction.caveats(view, reading, List.of(), unwritten)));
     }

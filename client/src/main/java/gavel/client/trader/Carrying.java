@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Finishes lines' last words. One that counts is sent again, and any other is copied into the present listing. */
 final class Carrying {
@@ -47,21 +48,25 @@ final class Carrying {
         for (Words listing : view.listings()) {
             for (Word word : listing.unproven()) {
                 LineView line = view.line(word.id);
-                if (line.awaits(word) && check(line, word).obstacle().isEmpty()) {
+                if (line.awaits(word)
+                        && check(line, word, UnaryOperator.identity())
+                                .obstacle()
+                                .isEmpty()) {
                     finish(line, word);
                 }
             }
         }
     }
 
-    Check check(LineView line, Word word) {
+    /** @param where puts the row in front of a problem */
+    Check check(LineView line, Word word, UnaryOperator<String> where) {
         String lot = line.id().lot();
         if (view.counts(word)) {
             return new Check(Optional.empty(), List.of());
         }
         List<Slip> slips = new ArrayList<>();
         if (line.suspect().equals(Optional.of(word))) {
-            slips.add(oldKey(word));
+            slips.add(oldKey(word, where));
         }
         Optional<String> obstacle = planner.unlisted(lot);
         if (!word.isWithdrawal() && word.amount.isEmpty()) {
@@ -70,18 +75,18 @@ final class Carrying {
         if (word.amount.isPresent()) {
             Money amount = word.amount.get();
             obstacle = obstacle.or(() -> Planner.uncovered(amount, Optional.of(planner.depositAfter(word))));
-            planner.outOfRange(lot, amount, problem -> "lot " + lot + ": " + problem)
-                    .ifPresent(slips::add);
+            planner.outOfRange(lot, amount, where).ifPresent(slips::add);
         }
         return new Check(obstacle, slips);
     }
 
-    static Slip oldKey(Word word) {
+    static Slip oldKey(Word word, UnaryOperator<String> where) {
         return Planner.slip(
                 Slip.Kind.OLD_KEY,
                 word.slot.toString(),
-                "lot %s: the last word, a %s, has a key that has been replaced and is not from this folder, so it may be a thief's"
-                        .formatted(word.id.lot(), word.isWithdrawal() ? "withdrawal" : "bid"));
+                where.apply(
+                        "the last word, a %s, has a key that has been replaced and is not from this folder, so it may be a thief's"
+                                .formatted(word.isWithdrawal() ? "withdrawal" : "bid")));
     }
 
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
@@ -105,7 +110,7 @@ final class Carrying {
     }
 
     private void again(LineView line, Word last, Set<LineId> leftOut) {
-        Check check = check(line, last);
+        Check check = check(line, last, UnaryOperator.identity());
         List<Slip> slips = new ArrayList<>(check.slips());
         if (!view.counts(last) && !last.isWithdrawal()) {
             planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));

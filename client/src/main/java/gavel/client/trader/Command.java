@@ -145,11 +145,17 @@ final class Command {
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> {
             Verdicts verdicts = new Verdicts(
-                    stored.planned(), stored.sealed(), view, reading.doubt(), auction.trader.client.clock().strays());
+                    stored.planned(),
+                    stored.sealed(),
+                    view,
+                    reading.doubt(),
+                    auction.trader.client.clock().strays());
             Caveats caveats = auction.caveats(view, reading, verdicts.unexpected(), unwritten);
             Optional<String> doubt = caveats.doubt().or(verdicts::unconfirmedBeside);
             return new Outcome(
-                    view.auction(), verdicts.rows(), new Caveats(doubt, caveats.excess(), caveats.alerts(), caveats.notes()));
+                    view.auction(),
+                    verdicts.rows(),
+                    new Caveats(doubt, caveats.excess(), caveats.alerts(), caveats.notes()));
         });
     }
 

@@ -139,7 +139,11 @@ final class Journal {
     private static byte[] frame(List<? extends Fact> facts) {
         byte[] content = Wire.encode(new Fact.Batch(List.copyOf(facts)));
         ByteBuffer out = ByteBuffer.allocate(HEAD + content.length + Digest.SIZE);
-        out.putLong(MARKER).putInt(VERSION).putInt(content.length).putInt(~content.length).put(content);
+        out.putLong(MARKER)
+                .putInt(VERSION)
+                .putInt(content.length)
+                .putInt(~content.length)
+                .put(content);
         return out.put(CHECKSUM.hashRaw(out.array(), 0, out.position()).bytes()).array();
     }
 

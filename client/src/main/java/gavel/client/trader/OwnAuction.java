@@ -107,8 +107,7 @@ final class OwnAuction {
         excess.ifPresent(money -> alerts.add(("the account's deposits exceed its funds by %s, so some bids may be"
                         + " unfunded: withdraw some, or lower their deposits")
                 .formatted(money)));
-        reading.shortfall()
-                .filter(ClusterException::isRefusal)
+        reading.refusal()
                 .ifPresent(refusal ->
                         alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));
         List<String> notes = new ArrayList<>(unwritten);

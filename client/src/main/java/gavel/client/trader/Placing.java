@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Plans new bids: which of them are repeats, and which lines the others take. */
@@ -68,7 +69,7 @@ final class Placing {
 
         private final Map<Said, Set<LineView>> everSaid = new HashMap<>();
         private final Map<Map.Entry<Twins, Optional<Money>>, Iterator<LineView>> unmatched = new HashMap<>();
- private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
+        private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
         private final Map<Twins, Integer> nextTwin = new HashMap<>();
         private final Map<String, Money> amountByReference = new HashMap<>();
         private final Map<Long, Word> wantedByMark = new HashMap<>();
@@ -80,8 +81,10 @@ final class Placing {
                 for (Word word : line.all()) {
                     if (word.amount.isPresent() && (word.isOwn() || !word.isVoided())) {
                         for (Optional<Money> deposit : List.of(Optional.of(word.deposit), Optional.<Money>empty())) {
-everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> new LinkedHashSet<>()).add(line);
-}
+                            everSaid.computeIfAbsent(
+                                            new Said(word.amount.get(), word.mark, deposit), _ -> new LinkedHashSet<>())
+                                    .add(line);
+                        }
                     }
                 }
             }
@@ -99,7 +102,8 @@ everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> n
             }
             Set<Line> numbered = Set.copyOf(taken);
             // Twins may differ in their deposits, and each must then find its own bid.
-            left.removeIf(row -> wishes.get(row).deposit().isPresent() && repeats(row, wishes.get(row).deposit(), numbered));
+            left.removeIf(row -> wishes.get(row).deposit().isPresent()
+                    && repeats(row, wishes.get(row).deposit(), numbered));
             left.removeIf(row -> repeats(row, Optional.empty(), numbered));
             if (!left.isEmpty()) {
                 placeFresh(left);
@@ -109,7 +113,8 @@ everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> n
         private void onItsLine(int row, LineView line) {
             Wish wish = wishes.get(row);
             if (!taken.add(line.id().line())) {
-                planner.mistake(wish.row(), wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
+                planner.mistake(
+                        wish.row(), wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
             } else if (thatHaveHad(wish, Optional.empty()).anyMatch(lines -> lines.contains(line))) {
                 repeat(row, line);
             } else {
@@ -121,10 +126,12 @@ everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> n
         private boolean repeats(int row, Optional<Money> deposit, Set<Line> numbered) {
             Wish wish = wishes.get(row);
             // A twin that was withdrawn must not hide one that stands.
-            Iterator<LineView> lines = unmatched.computeIfAbsent(Map.entry(twins(wish), deposit), _ -> thatHaveHad(wish, deposit)
-                    .flatMap(Set::stream)
-                    .sorted(Comparator.comparing(line -> !line.isWanted()))
-                    .iterator());
+            Iterator<LineView> lines = unmatched.computeIfAbsent(
+                    Map.entry(twins(wish), deposit),
+                    _ -> thatHaveHad(wish, deposit)
+                            .flatMap(Set::stream)
+                            .sorted(Comparator.comparing(line -> !line.isWanted()))
+                            .iterator());
             while (lines.hasNext()) {
                 LineView line = lines.next();
                 if (!numbered.contains(line.id().line()) && matched.add(Map.entry(twins(wish), line))) {
@@ -136,34 +143,41 @@ everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> n
         }
 
         private Stream<Set<LineView>> thatHaveHad(Wish wish, Optional<Money> deposit) {
-            return marks(wish).stream().map(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark, deposit), Set.of()));
+            return marks(wish).stream()
+                    .map(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark, deposit), Set.of()));
         }
 
         private void repeat(int row, LineView line) {
             Wish wish = wishes.get(row);
             taken.add(line.id().line());
+            UnaryOperator<String> where = problem -> wish.mistake("amount", problem);
             Optional<Word> suspect = line.suspect().filter(word -> !word.isVoided());
             if (suspect.isPresent()) {
                 // The row is the trader's own word. Only one that differs may undo what the trader meant.
                 boolean same = says(suspect.get(), wish);
-                seal(row, line, List.of(), same ? List.of() : List.of(Carrying.oldKey(suspect.get())));
+                seal(row, line, List.of(), same ? List.of() : List.of(Carrying.oldKey(suspect.get(), where)));
                 return;
             }
             Word top = line.top().orElseThrow();
             boolean stands = says(top, wish);
-            Carrying.Check check = carrying.check(line, top);
+            Carrying.Check check = carrying.check(line, top, where);
             boolean newDeposit = wish.deposit().isPresent()
                     && line.all().stream().noneMatch(word -> wish.deposit().equals(Optional.of(word.deposit)));
             if (stands && !view.counts(top) && (newDeposit || check.obstacle().isPresent())) {
                 seal(row, line, List.of(), List.of());
                 return;
             } else if (stands && newDeposit) {
-                planner.mistake(wish.row(), wish.mistake(
-                        "deposit", "this bid has the deposit " + top.deposit + ": replace it to change that"));
+                planner.mistake(
+                        wish.row(),
+                        wish.mistake(
+                                "deposit", "this bid has the deposit " + top.deposit + ": replace it to change that"));
             } else if (check.obstacle().isPresent()) {
-                planner.mistake(wish.row(), wish.mistake(
-                        "amount",
-                        "this bid has been replaced, and " + check.obstacle().get()));
+                planner.mistake(
+                        wish.row(),
+                        wish.mistake(
+                                "amount",
+                                "this bid has been replaced, and "
+                                        + check.obstacle().get()));
             } else if (top.isUntimed() && stands) {
                 planner.say(line, top.amount, carrying.deposit(top), planner.markAfter(top), wish.reference());
             } else {
@@ -232,10 +246,12 @@ everSaid.computeIfAbsent(new Said(word.amount.get(), word.mark, deposit), _ -> n
                     .findFirst()
                     .or(() -> Optional.ofNullable(amountByReference.putIfAbsent(wish.reference(), wish.amount())))
                     .filter(amount -> !wish.reference().isEmpty() && !amount.equals(wish.amount()));
-            other.ifPresent(amount -> planner.mistake(wish.row(), wish.mistake(
-                    "reference",
-                    "the bid of %s on this lot has the same reference: replace that bid, or give a new reference"
-                            .formatted(amount))));
+            other.ifPresent(amount -> planner.mistake(
+                    wish.row(),
+                    wish.mistake(
+                            "reference",
+                            "the bid of %s on this lot has the same reference: replace that bid, or give a new reference"
+                                    .formatted(amount))));
             return other.isPresent();
         }
 

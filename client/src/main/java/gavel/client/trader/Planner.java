@@ -1,7 +1,5 @@
 package gavel.client.trader;
 
-import java.util.TreeMap;
-
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Listing;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,7 +90,9 @@ final class Planner {
     }
 
     void mistake(Optional<Long> row, String mistake) {
-        mistakesByRow.computeIfAbsent(row.orElse(Long.MAX_VALUE), _ -> new ArrayList<>()).add(mistake);
+        mistakesByRow
+                .computeIfAbsent(row.orElse(Long.MAX_VALUE), _ -> new ArrayList<>())
+                .add(mistake);
     }
 
     void send(Draft draft) {
@@ -259,7 +260,8 @@ final class Planner {
                 .flatMap(restates -> byRestating.getOrDefault(restates, List.of()).stream())
                 .toList();
         resends.keySet().removeAll(drafts.keySet());
-        List<String> mistakes = mistakesByRow.values().stream().flatMap(List::stream).toList();
+        List<String> mistakes =
+                mistakesByRow.values().stream().flatMap(List::stream).toList();
         return new Planned(steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), expected);
     }
 }

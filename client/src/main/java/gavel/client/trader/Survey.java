@@ -37,6 +37,11 @@ final class Survey {
             return new Reading(Optional.of(new ClusterException(false, why)), Money.ZERO);
         }
 
+        /** As for a revoked key, a suspended account or an archived auction, where asking again cannot help. */
+        Optional<ClusterException> refusal() {
+            return shortfall.filter(ClusterException::isRefusal);
+        }
+
         Optional<String> doubt() {
             return shortfall.map(ClusterException::getMessage);
         }
@@ -111,34 +116,51 @@ final class Survey {
         return taken;
     }
 
-    /** What is known says where to start. The account's answer then says whether there is more to read. */
     private Reading read() {
+        long unsure = trader.client.answersWithoutQuorum();
         Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
-        startDue(reads);
         try {
-            if (!info().hasEnded()) {
-                var _ = trader.account();
-            }
-            // It brings the time, which says whether the close has passed.
-            reads.values().forEach(Futures::join);
-            if (mayHaveNews()) {
-                var _ = trader.auctions();
-            }
-            Optional<ClusterException> shortfall = Optional.empty();
-            boolean unseen = false;
-            for (AuctionInfo listing : startDue(reads)) {
-                Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
-                // An earlier listing may be archived, and another auction may take a key that the folder lacks.
-                boolean own = listing.id().equals(auction);
-                shortfall = shortfall.or(() -> failure.filter(it -> own || !it.isRefusal()));
-                unseen |= !own && !listing.hasEnded() && (failure.isPresent() || isOld(listing));
-            }
-            boolean counted = unseen && shortfall.isEmpty();
-            return new Reading(
-                    shortfall, counted ? trader.countedAccount().balance().held() : Money.ZERO);
+            Reading reading = read(reads);
+            return reading.shortfall().isEmpty() && trader.client.answersWithoutQuorum() > unsure
+                    ? Reading.failed("the validators that answered hear no quorum, and may have missed a cancellation")
+                    : reading;
         } catch (ClusterException e) {
             reads.values().forEach(Futures::join);
             return new Reading(Optional.of(e), Money.ZERO);
+        }
+    }
+
+    /** What is known says where to start. The account's answer then says whether there is more to read. */
+    private Reading read(Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
+        var _ = startDue(reads);
+        Optional<ClusterException> shortfall = info().hasEnded() ? Optional.empty() : accountRefusal();
+        // They bring the time, which says whether the close has passed.
+        reads.values().forEach(Futures::join);
+        if (shortfall.isPresent() || mayHaveNews()) {
+            var _ = trader.auctions();
+        }
+        boolean unseen = false;
+        for (AuctionInfo listing : startDue(reads)) {
+            Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
+            // An earlier listing may be archived, and another auction may take a key that the folder lacks.
+            boolean own = listing.id().equals(auction);
+            shortfall = shortfall.or(() -> failure.filter(it -> own || !it.isRefusal()));
+            unseen |= !own && !listing.hasEnded() && (failure.isPresent() || isOld(listing));
+        }
+        boolean counted = unseen && shortfall.isEmpty();
+        return new Reading(
+                shortfall, counted ? trader.countedAccount().balance().held() : Money.ZERO);
+    }
+
+    private Optional<ClusterException> accountRefusal() {
+        try {
+            var _ = trader.account();
+            return Optional.empty();
+        } catch (ClusterException e) {
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            return Optional.of(e);
         }
     }
 

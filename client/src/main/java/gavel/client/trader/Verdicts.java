@@ -1,8 +1,5 @@
 package gavel.client.trader;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
@@ -10,11 +7,12 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
 import gavel.protocol.ledger.Stage;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Says what came of a plan, by the view after its entries were sent and the cluster was read again. */
 final class Verdicts {
@@ -119,9 +117,7 @@ final class Verdicts {
                             .orElse("it has no receipt yet"
                                     + strays.map(it -> ", and " + it).orElse("")));
         } else if (doubt.isPresent()) {
-            return new Judged(
-                    Verdict.UNCONFIRMED,
-                    "it has a receipt, but " + doubt.get());
+            return new Judged(Verdict.UNCONFIRMED, "it has a receipt, but " + doubt.get());
         } else if (word.isUntimed() && sealed.contains(word)) {
             return new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED);
         }

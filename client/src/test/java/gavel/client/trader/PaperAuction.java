@@ -102,7 +102,8 @@ final class PaperAuction {
     /** What the rules of the tally make of the present listing's cut, as "north 50". It does not use the view. */
     List<String> standing() {
         List<Entries> entries = cut.keySet().stream()
-                .filter(sent -> sent.auction().equals(id()) && sent.entry().key(0).equals(key.verifyingKey()))
+                .filter(sent ->
+                        sent.auction().equals(id()) && sent.entry().key(0).equals(key.verifyingKey()))
                 .map(Sent::entry)
                 .toList();
         List<AccountLines.Entry> rows = entries.stream()
@@ -129,9 +130,17 @@ final class PaperAuction {
         timeNs += 1_000_000;
         MerkleTree tree = sent.entry().tree();
         ReceiptHeader header = new ReceiptHeader(
-                sent.auction(), 0, new LaneId(1, 1), 2, 1, 0, tree.root(), new ReceiptHeader.Link(Digest.ZERO, tree.root(), timeNs));
+                sent.auction(),
+                0,
+                new LaneId(1, 1),
+                2,
+                1,
+                0,
+                tree.root(),
+                new ReceiptHeader.Link(Digest.ZERO, tree.root(), timeNs));
         Fact.Leaf leaf = new Fact.Leaf(sent.entry().slot(sent.auction(), 0, 0), tree.path(0));
-        cut.putIfAbsent(sent, new Fact.Receipts(new CertifiedHeader(header, new Certificate(List.of())), List.of(leaf)));
+        cut.putIfAbsent(
+                sent, new Fact.Receipts(new CertifiedHeader(header, new Certificate(List.of())), List.of(leaf)));
     }
 
     private static Cluster cluster() {
@@ -183,14 +192,23 @@ final class PaperAuction {
         }
 
         List<OwnBid> bids() {
-            return setting(Way.CONFIRMED).view().lines().flatMap(line -> line.bid().stream()).toList();
+            return setting(Way.CONFIRMED)
+                    .view()
+                    .lines()
+                    .flatMap(line -> line.bid().stream())
+                    .toList();
         }
 
         /** As "north 50 acknowledged". */
         List<String> list() {
             return bids().stream()
                     .map(bid -> "%s %s %s"
-                            .formatted(bid.lot(), bid.amount().map(it -> "" + it.cents() / 100).orElse("?"), bid.describe()))
+                            .formatted(
+                                    bid.lot(),
+                                    bid.amount()
+                                            .map(it -> "" + it.cents() / 100)
+                                            .orElse("?"),
+                                    bid.describe()))
                     .toList();
         }
 
@@ -237,7 +255,8 @@ final class PaperAuction {
                 read();
                 facts(present.auction()).forEach(present::apply);
             }
-            View after = new View(setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
+            View after = new View(
+                    setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
             Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE);
             return new Verdicts(planned, words, after, doubt, Optional.empty()).rows();
         }
@@ -249,7 +268,8 @@ final class PaperAuction {
                 Digest id = listing.id(CLUSTER);
                 Set<Fact> all = new LinkedHashSet<>(facts(id));
                 all.add(new Fact.Listed(listing));
-                all.add(new Fact.Read(0, voided.getOrDefault(id, List.of()).stream().toList(), true, 0));
+                all.add(new Fact.Read(
+                        0, voided.getOrDefault(id, List.of()).stream().toList(), true, 0));
                 cut.forEach((sent, receipt) -> {
                     if (sent.auction().equals(id)) {
                         all.addAll(new Sealing(CLUSTER, id, 0).readBack(sent.entry(), keys, listing));
@@ -282,7 +302,8 @@ final class PaperAuction {
     }
 
     static Request place(String lot, long... euros) {
-        return new Request.Place(LongStream.of(euros).mapToObj(it -> wish(lot, it, "")).toList());
+        return new Request.Place(
+                LongStream.of(euros).mapToObj(it -> wish(lot, it, "")).toList());
     }
 
     static Request place(Wish... wishes) {

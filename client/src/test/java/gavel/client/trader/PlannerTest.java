@@ -1,6 +1,17 @@
 package gavel.client.trader;
 
+import static gavel.client.trader.PaperAuction.again;
+import static gavel.client.trader.PaperAuction.money;
+import static gavel.client.trader.PaperAuction.place;
+import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.wish;
+import static gavel.client.trader.PaperAuction.withdraw;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.PaperAuction.Machine;
+import gavel.client.trader.PaperAuction.Way;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
 import java.util.Collections;
@@ -9,18 +20,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static gavel.client.trader.PaperAuction.again;
-import static gavel.client.trader.PaperAuction.money;
-import static gavel.client.trader.PaperAuction.place;
-import static gavel.client.trader.PaperAuction.replace;
-import static gavel.client.trader.PaperAuction.verdicts;
-import static gavel.client.trader.PaperAuction.wish;
-import static gavel.client.trader.PaperAuction.withdraw;
-import gavel.client.trader.PaperAuction.Machine;
-import gavel.client.trader.PaperAuction.Way;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
@@ -81,7 +80,8 @@ class PlannerTest {
 
     @Test
     void everyMistakeIsNamedAndNoConsentAllowsIt() {
-        assertThat(mistakes(place(wish("west", 1, ""), wish("south", 501, ""), wish("east", 1, "a"), wish("east", 2, "a"))))
+        assertThat(mistakes(
+                        place(wish("west", 1, ""), wish("south", 501, ""), wish("east", 1, "a"), wish("east", 2, "a"))))
                 .satisfiesExactly(
                         it -> assertThat(it).contains("no lot west"),
                         it -> assertThat(it).contains("above the deposit"),
@@ -132,7 +132,8 @@ class PlannerTest {
 
     @Test
     void aNumberedLineIsTakenAsGiven() {
-        main.send(place(wish("south", 100, "").onLine("7"), wish("south", 200, "").onLine("8")));
+        main.send(
+                place(wish("south", 100, "").onLine("7"), wish("south", 200, "").onLine("8")));
         main.send(place(wish("south", 150, "").onLine("8")));
         assertThat(main.bids()).extracting(OwnBid::line).containsExactly("7", "8");
         assertThat(auction.standing()).containsExactly("south 100", "south 150");

@@ -1,15 +1,5 @@
 package gavel.client.trader;
 
-import gavel.client.trader.Outcome.Verdict;
-import gavel.protocol.lane.Rank;
-import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
@@ -17,10 +7,19 @@ import static gavel.client.trader.PaperAuction.replace;
 import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.lane.Rank;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What two machines of one trader can do to each other. Each history runs with every kind of second folder. */
 class TwoMachinesTest {
@@ -92,7 +91,8 @@ class TwoMachinesTest {
     @ParameterizedTest
     @EnumSource
     void anUnchangedPriceOverridesAHeldChangeAndKeepsItsTie(Other kind) {
-        Optional<Rank> first = main.send(place("north", 100)).getFirst().bid().orElseThrow().rank();
+        Optional<Rank> first =
+                main.send(place("north", 100)).getFirst().bid().orElseThrow().rank();
         Machine other = other(kind);
         main.send(Way.HELD, replace("north", 300));
         other.send(replace("north", 100));
@@ -117,7 +117,8 @@ class TwoMachinesTest {
         List<PaperAuction.Sent> all = List.copyOf(auction.held);
         auction.held.removeIf(sent -> (arrived >> all.indexOf(sent) & 1) == 0);
         auction.arrive();
-        assertThat(verdicts(auction.machine().send(place("south", 190, 190, 300, 190)))).containsOnly(Verdict.DONE);
+        assertThat(verdicts(auction.machine().send(place("south", 190, 190, 300, 190))))
+                .containsOnly(Verdict.DONE);
         auction.held.addAll(all);
         auction.arrive();
         assertThat(auction.standing()).containsExactly("south 190", "south 190", "south 190", "south 300");
