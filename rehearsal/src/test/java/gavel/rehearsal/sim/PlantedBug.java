@@ -1,5 +1,10 @@
 package gavel.rehearsal.sim;
 
+import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
+import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
+import static gavel.rehearsal.sim.check.Invariant.READS_HAVE_EVERY_RECEIPT;
+import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
+import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
 import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
 import static gavel.rehearsal.sim.check.Invariant.CERTIFIED_STAYS_STORED;
 import static gavel.rehearsal.sim.check.Invariant.LANES_GROW_ONLY_BY_BIDS;
@@ -352,7 +357,33 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "Math.max(backloggedNs, beganNs)"),
             bug("a blind logged with no proof", PROGRESS + ": .*a blind with no proof", 104, 3)
                     .on("bad_blind")
-                    .in("core.log.Agreement", "body.commands().stream().anyMatch(Command::isRetired)", "false"));
+                    .in("core.log.Agreement", "body.commands().stream().anyMatch(Command::isRetired)", "false"),
+            bug("an earlier revision that stands", CONFIRMED_VALUES_HOLD, 1)
+                    .in("protocol.bid.Precedence", "Long.compare(revision, other.revision)", "Long.compare(other.revision, revision)"),
+            bug("a bid that overrides a withdrawal of its revision", RESULTS_MATCH_THE_MODEL, 1)
+                    .in("protocol.bid.Precedence", "Boolean.compare(withdrawal, other.withdrawal)", "Boolean.compare(other.withdrawal, withdrawal)"),
+            bug("the highest slot of equal revisions", RESULTS_MATCH_THE_MODEL, 1)
+                    .in("protocol.bid.Precedence", "other.slot.compareTo(slot)", "slot.compareTo(other.slot)"),
+            bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 1)
+                    .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
+            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 1)
+                    .in("protocol.bid.LineRules", "break;", "continue;"),
+            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 1)
+                    .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
+            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 1)
+                    .on("liars \\{")
+                    .in("core.lane.TickInbox", ".noneMatch(entries::isRetired)", ".noneMatch(_ -> false)"),
+            bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
+                    .in("core.lane.Lanes", "return replica.leaves().batches(skipped);",
+                            "return replica.leaves().batches(skipped).stream().filter(it -> replica.lane(it.id().lane()).isFirm(it.id())).toList();"),
+            bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 1)
+                    .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
+            bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes", 1)
+                    .in("protocol.tally.Standing", "&& this != SUSPENDED", ""),
+            bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 1)
+                    .in("protocol.ledger.Barring", "&& issuedNs < closeNs", ""),
+            bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
+                    .in("protocol.ledger.Barring", "other.listing().closeNs() == closeNs", "other.id().equals(auction.id())"));
 
     /** The days to search. Those of 14 of 21 or with several shards cost many times as much, and are left out. */
     IntStream candidates() {
