@@ -5,7 +5,6 @@ import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Scrutiny;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Optional;
@@ -40,9 +39,7 @@ final class Smuggling implements Deceit {
         if (lane != null && result instanceof List<?> items) {
             for (Object item : items) {
                 if (item.getClass().getName().equals(VERDICT)
-                        && ((Scrutiny.Finding) part(item, "finding"))
-                                .flaw()
-                                .equals(Optional.of(Reason.BAD_SIGNATURE))) {
+                        && part(item, "flaw").equals(Optional.of(Reason.BAD_SIGNATURE))) {
                     lane.add((Entries) part(part(item, "arrival"), "entry"));
                 }
             }

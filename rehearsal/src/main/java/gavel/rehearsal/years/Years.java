@@ -179,7 +179,7 @@ public final class Years {
             Trading.accept(new Handover(client, exchange, heir, exchange).run());
             Digest empty = new Trading(exchange, 0).holdAuction(heir, "no-bids");
             requireSame(before, balances(heir, Optional.of(empty)), "the balances after the handover");
-            Digest auction = trading.holdAuction(heir, "day-1");
+            Digest auction = trading.holdAuction(heir, "day-1-again");
             next.awaitAll();
             requireSame(firstDay, Reading.ofAllLots(heir, auction), "the same bids in other shards");
             audit(heir, auction);

@@ -1,12 +1,10 @@
 package gavel.rehearsal.sim;
 
-import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
-import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
-import static gavel.rehearsal.sim.check.Invariant.READS_HAVE_EVERY_RECEIPT;
-import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
-import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
 import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
+import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
+import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.rehearsal.sim.check.Invariant.CERTIFIED_STAYS_STORED;
+import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
 import static gavel.rehearsal.sim.check.Invariant.LANES_GROW_ONLY_BY_BIDS;
 import static gavel.rehearsal.sim.check.Invariant.LATE_ACKS_FOLLOW_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.MESSAGES_STAY_SMALL;
@@ -16,9 +14,11 @@ import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
 import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.check.Invariant.RANKS_FOLLOW_TIME;
+import static gavel.rehearsal.sim.check.Invariant.READS_HAVE_EVERY_RECEIPT;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_COME_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
+import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 import static gavel.rehearsal.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
@@ -359,9 +359,15 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("bad_blind")
                     .in("core.log.Agreement", "body.commands().stream().anyMatch(Command::isRetired)", "false"),
             bug("an earlier revision that stands", CONFIRMED_VALUES_HOLD, 1)
-                    .in("protocol.bid.Precedence", "Long.compare(revision, other.revision)", "Long.compare(other.revision, revision)"),
+                    .in(
+                            "protocol.bid.Precedence",
+                            "Long.compare(revision, other.revision)",
+                            "Long.compare(other.revision, revision)"),
             bug("a bid that overrides a withdrawal of its revision", RESULTS_MATCH_THE_MODEL, 1)
-                    .in("protocol.bid.Precedence", "Boolean.compare(withdrawal, other.withdrawal)", "Boolean.compare(other.withdrawal, withdrawal)"),
+                    .in(
+                            "protocol.bid.Precedence",
+                            "Boolean.compare(withdrawal, other.withdrawal)",
+                            "Boolean.compare(other.withdrawal, withdrawal)"),
             bug("the highest slot of equal revisions", RESULTS_MATCH_THE_MODEL, 1)
                     .in("protocol.bid.Precedence", "other.slot.compareTo(slot)", "slot.compareTo(other.slot)"),
             bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 1)
@@ -374,7 +380,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("liars \\{")
                     .in("core.lane.TickInbox", ".noneMatch(entries::isRetired)", ".noneMatch(_ -> false)"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
-                    .in("core.lane.Lanes", "return replica.leaves().batches(skipped);",
+                    .in(
+                            "core.lane.Lanes",
+                            "return replica.leaves().batches(skipped);",
                             "return replica.leaves().batches(skipped).stream().filter(it -> replica.lane(it.id().lane()).isFirm(it.id())).toList();"),
             bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 1)
                     .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
@@ -383,7 +391,10 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 1)
                     .in("protocol.ledger.Barring", "&& issuedNs < closeNs", ""),
             bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
-                    .in("protocol.ledger.Barring", "other.listing().closeNs() == closeNs", "other.id().equals(auction.id())"));
+                    .in(
+                            "protocol.ledger.Barring",
+                            "other.listing().closeNs() == closeNs",
+                            "other.id().equals(auction.id())"));
 
     /** The days to search. Those of 14 of 21 or with several shards cost many times as much, and are left out. */
     IntStream candidates() {

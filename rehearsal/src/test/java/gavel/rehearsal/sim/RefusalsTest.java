@@ -212,6 +212,9 @@ class RefusalsTest implements Machine.Operator {
         }
 
         assertThat(send(1, day, withdrawal)).isEqualTo("receipt");
+        // A validator that hears no ticks tells the client to ask again.
+        assertThat(send(LAST, day, held)).isEqualTo(bookLags ? "pending" : "receipt");
+        run(SECOND);
         assertThat(send(LAST, day, held)).isEqualTo("receipt");
 
         assertThat(statuses(held, withdrawal)).containsExactly(Status.WITHDRAWN, Status.APPLIED);

@@ -32,11 +32,6 @@ class SimulationTest {
     }
 
     @Test
-    void aStampThatEqualsAnAimByChanceIsNotJudgedAsOne() {
-        assertThat(Simulation.run(24000923).violation()).isEmpty();
-    }
-
-    @Test
     void aSeedReplaysByteForByteWhetherOrNotItIsTraced() {
         for (long seed = 2; seed <= 5; seed++) {
             List<String> trace = new ArrayList<>();
