@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
-import { Client, Cluster, type Hex, readSeed, Sealer, Validator } from "../src/client/index.ts";
+import { Client, type Clock, Cluster, type Hex, readSeed, Sealer, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { choice, see } from "./pages.ts";
 
@@ -52,13 +52,10 @@ export class Market {
     return new Client(this.cluster, pinned);
   }
 
-  sealer(auction: Hex, account: string): Sealer {
-    return new Sealer(
-      this.cluster,
-      auction,
-      account,
-      readSeed(readFileSync(join(this.dir, account, "key-1.json"), "utf8")),
-    );
+  /** Without a clock it seals only plain bids. */
+  sealer(auction: Hex, account: string, clock?: Clock): Sealer {
+    const seed = readSeed(readFileSync(join(this.dir, account, "key-1.json"), "utf8"));
+    return new Sealer(this.cluster, auction, account, seed, clock);
   }
 
   board(validator = 1, shard = 0): string {

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import * as gavel from "../src/client/index.ts";
-import { cents } from "../src/desk/api.ts";
+import { cents, drawing } from "./vectors.ts";
 
 interface Case {
   name: string;
@@ -57,82 +57,10 @@ test("a successor's fingerprint is Java's, and covers its predecessor", () => {
   assert.throws(() => read(), Invalid);
 });
 
-const EPOCH_MS = Date.UTC(2025, 0);
-
-function sealerAt(nowMs?: () => number) {
-  return new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed), nowMs);
-}
-
-function revision({ bytes }: gavel.Entry): number {
-  const header = BigInt(`0x${bytesToHex(bytes.subarray(0, 4))}${bytesToHex(bytes.subarray(38, 40))}`);
-  return Number(BigInt.asUintN(40, header >> 6n));
-}
-
-test("a bid, a replacement and a withdrawal have Java's bytes", () => {
-  const [, , counted, ...dated] = vectors.entries;
-  const own = sealerAt(() => EPOCH_MS + dated[0].change.revision);
-  let latest: gavel.Entry | undefined;
-  for (const { lot, amount, deposit, random, slot, entry } of [first, ...dated]) {
-    const draws = [...hexToBytes(random)];
-    const made =
-      latest && !amount
-        ? own.withdrawal(latest)
-        : own.bid({ lot, amountCents: cents(amount), depositCents: cents(deposit), replaces: latest }, (size) =>
-            Uint8Array.from(draws.splice(0, size)),
-          );
-    assert.deepEqual([made.slot, bytesToHex(made.bytes)], [slot, entry]);
-    latest = latest ? made : { ...made, slot: counted.slot, bytes: hexToBytes(counted.entry) };
-  }
-});
-
-test("each change names the original with a higher revision, whichever of its entries it is given", () => {
-  let nowMs = EPOCH_MS + 5e10;
-  const own = sealerAt(() => nowMs--);
-  const draft = { lot: 3, amountCents: 1n, depositCents: gavel.MAX_CENTS };
-  const original = own.bid(draft);
-  const first = own.bid({ ...draft, replaces: original });
-  const second = own.bid({ ...draft, replaces: original });
-  const late = sealerAt(() => EPOCH_MS + 6e10 + 1023).bid({ ...draft, replaces: original });
-  const changes = [first, second, own.withdrawal(first), own.withdrawal(late)];
-  assert.deepEqual(
-    changes.map((change) => [revision(change), change.bytes[5], bytesToHex(change.bytes.subarray(46, 78))]),
-    [5e10, 5e10 + 1, 5e10 + 2, 6e10 + 1024].map((expected) => [expected, 3, original.slot]),
-  );
-});
-
-test("a change outranks one that another sender has just made", (t) => {
-  t.mock.timers.enable({ apis: ["Date"], now: Date.UTC(2027, 0) });
-  const earlier = revision(sealerAt().withdrawal(entry));
-  t.mock.timers.tick(1);
-  assert.ok(revision(sealerAt().withdrawal(entry)) > earlier);
-});
-
-const OWN_CLOCK = { todo: "a sealer knows only the clock that it is given" };
-test("a change outranks an earlier one though its machine's clock is slow", OWN_CLOCK, () => {
-  const earlier = revision(sealerAt(() => Date.UTC(2027, 0)).withdrawal(entry));
-  assert.ok(revision(sealerAt(() => Date.UTC(2027, 0) - 5_000).withdrawal(entry)) > earlier);
-});
-
-test("and one that another sender made in the same millisecond", OWN_CLOCK, () => {
-  const earlier = revision(sealerAt(() => Date.UTC(2027, 0)).withdrawal(entry));
-  assert.ok(revision(sealerAt(() => Date.UTC(2027, 0) + 0.5).withdrawal(entry)) > earlier);
-});
-
-test("the validators' time corrects a wrong clock, and one liar cannot spoil a right one", async (t) => {
-  t.mock.timers.enable({ apis: ["Date"], now: 1e12 });
-  const aheadMs = async (offsetMs: (index: number) => number) => {
-    const client = new gavel.Client(cluster, (member) => async () => {
-      const index = cluster.members.indexOf(member);
-      const clockNs = BigInt(Date.now() + offsetMs(index)) * 1_000_000n;
-      const status = { cluster: cluster.id, validator: index + 1, shard: 0, clockNs, ready: true };
-      return { status: 200, body: gavel.Status.encode({ ...status, voting: [], leader: 1, logHeight: 0n }) };
-    });
-    return (await client.clock())() - Date.now();
-  };
-  assert.equal(await aheadMs(() => 9_000), 9_000);
-  for (const liar of cluster.members.keys()) {
-    assert.equal(await aheadMs((index) => (index === liar ? 9_000 : 0)), 0);
-  }
+test("a plain bid has Java's bytes", () => {
+  const { lot, amount, deposit, random, slot, entry } = first;
+  const made = sealer.bid({ lot, amountCents: cents(amount), depositCents: cents(deposit) }, drawing(random));
+  assert.deepEqual([made.slot, bytesToHex(made.bytes)], [slot, entry]);
 });
 
 test("a draft out of range is not sealed", () => {

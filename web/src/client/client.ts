@@ -2,11 +2,15 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Cluster, Member } from "./cluster.ts";
 import { type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
-import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
+import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
 import { Rota } from "./rota.ts";
-import type { Entry } from "./sealer.ts";
+import { Clock, sampleOf } from "./clock.ts";
+import { type Entry, type Header, headerOf } from "./entry.ts";
+import { type LineValue, lineValues } from "./lines.ts";
+import type { Sealer } from "./sealer.ts";
+import { holdingAt, ofQuorum, unite } from "./search.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
-import type { RevealedRow } from "./verify.ts";
+import { compareRanks, type RevealedRow } from "./verify.ts";
 
 /** How long a read waits before more validators are asked as well. */
 const PATIENCE_MS = 300;
@@ -16,9 +20,29 @@ const RESULT_IS_LATE_MS = 12_000;
 /** Few enough that a burst spreads over several batches, and that one question can ask for all their receipts. */
 const REQUEST_ENTRIES = 256;
 
+/** One of the account's entries. It has a rank if it has a receipt. */
+export type OwnEntry = Entry & Header & { amountCents: bigint | undefined; rank: Rank | undefined };
+
+/** A line is `unconfirmed` while its last word has no receipt. That word may never count, and `place` gets it one. */
+export interface OwnLine extends LineValue<OwnEntry> {
+  state: "stands" | "unfunded" | "withdrawn" | "unconfirmed";
+}
+
+function stateOf({ top, unfunded }: LineValue<OwnEntry>): OwnLine["state"] {
+  if (!top.rank) {
+    return "unconfirmed";
+  }
+  if (top.withdrawal) {
+    return "withdrawn";
+  }
+  return unfunded ? "unfunded" : "stands";
+}
+
 /** Uses a whole cluster, and trusts no single validator. */
 export class Client {
+  private readonly validators: Validator[];
   private readonly rota: Rota;
+  private readonly time: Clock;
   /** What `place` was given in this turn of the event loop, by auction and shard. */
   private readonly queued = new Map<string, Parcel[]>();
   /** The auction that was last read. */
@@ -28,7 +52,11 @@ export class Client {
     private readonly cluster: Cluster,
     connect: (member: Member) => Transport,
   ) {
-    this.rota = new Rota(cluster.members.map((member) => new Validator(cluster, connect(member))));
+    this.validators = cluster.members.map((member) => new Validator(cluster, connect(member)));
+    this.rota = new Rota(this.validators);
+    this.time = new Clock(cluster.overlap, () =>
+      ofQuorum(cluster, this.rota.validators, async (validator) => sampleOf((await validator.status(0)).clockNs)),
+    );
   }
 
   /** The auction with this id, or the latest with this name, by the word of 2q - n validators. */
@@ -50,23 +78,50 @@ export class Client {
     return found;
   }
 
+  /** Asks a quorum for the validators' time, by which a `Sealer` dates its entries. Each call of `lines` renews it too. */
+  async clock(): Promise<Clock> {
+    await this.time.read();
+    return this.time;
+  }
+
   /**
-   * The validators' time in ms, for a `Sealer`. It takes the least difference from this machine's clock that all of 2q - n
-   * answers bear out, so liars cannot make a right clock seem wrong.
+   * The account's lines in the sealer's auction, from a quorum. They cover every entry that had a receipt when this was
+   * called, whoever sent it, and what the sealer makes next overrides them.
+   *
+   * @param fundsCents what the account's deposits may add up to
    */
-  async clock(): Promise<() => number> {
-    const leastWrong = (fromMs: number, toMs: number) => Math.min(Math.max(0, fromMs), toMs);
-    const ends: number[] = [];
-    const aheadMs = await this.first(async (validator) => {
-      const askedMs = Date.now();
-      const theirsMs = Number((await validator.status(0)).clockNs / 1_000_000n);
-      const enough = ends.push(leastWrong(theirsMs - Date.now(), theirsMs - askedMs)) >= this.cluster.overlap;
-      return enough ? leastWrong(Math.min(...ends), Math.max(...ends)) : undefined;
+  async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
+    const holdings = await this.time.readWith(() =>
+      ofQuorum(this.cluster, this.rota.validators, (validator) =>
+        holdingAt(validator, this.validators.indexOf(validator) + 1, sealer),
+      ),
+    );
+    const entries = unite(this.cluster, holdings);
+    const ranks = await this.ranks(entries);
+    const own = entries.map((entry): OwnEntry => {
+      sealer.see(entry);
+      return { ...entry, ...headerOf(entry), amountCents: sealer.readBack(entry), rank: ranks.get(entry) };
     });
-    if (aheadMs === undefined) {
-      throw new Error(`fewer than ${this.cluster.overlap} validators told the time`);
+    own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
+    return lineValues(own, fundsCents).map((value) => ({ ...value, state: stateOf(value) }));
+  }
+
+  /** The ranks of those entries for which one of 2q - n validators gives a receipt. */
+  private async ranks(entries: Entry[]): Promise<Map<Entry, Rank>> {
+    const ranks = new Map<Entry, Rank>();
+    for (let from = 0; from < entries.length; from += REQUEST_ENTRIES) {
+      const run = entries.slice(from, from + REQUEST_ENTRIES);
+      let answers = 0;
+      await this.first(async (validator) => {
+        for (const [at, fate] of (await validator.receipts(run)).entries()) {
+          if (fate.type === "acknowledged") {
+            ranks.set(run[at] as Entry, fate.rank);
+          }
+        }
+        return ++answers >= this.cluster.overlap || run.every((entry) => ranks.has(entry)) || undefined;
+      });
     }
-    return () => Date.now() + aheadMs;
+    return ranks;
   }
 
   async listing(auction: Hex): Promise<Listing> {
@@ -113,9 +168,9 @@ export class Client {
   }
 
   private async until<T>(auction: Hex, ask: (validator: Validator) => Promise<T | undefined>): Promise<T> {
-    const closeMs = this.latest?.id === auction ? Number(this.latest.closeNs / 1_000_000n) : Date.now();
+    const closeMs = this.latest?.id === auction ? Number(this.latest.closeNs / 1_000_000n) : this.time.guessMs();
     const { members, quorum } = this.cluster;
-    const atOnce = () => (Date.now() < closeMs + RESULT_IS_LATE_MS ? 1 : members.length - quorum + 1);
+    const atOnce = () => (this.time.guessMs() < closeMs + RESULT_IS_LATE_MS ? 1 : members.length - quorum + 1);
     for (;;) {
       const answer = await this.first(ask, POLL_MS + PATIENCE_MS, atOnce, true).catch((failure: AggregateError) => {
         // Fewer may all be behind the listing, while the rest are down.

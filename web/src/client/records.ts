@@ -81,6 +81,10 @@ const Reason = choice(
   "no_quorum",
   "not_ready",
   "overtaken",
+  "outdated_entry",
+  "old_auction",
+  "key_revoked",
+  "account_suspended",
 );
 export type Reason = Value<typeof Reason>;
 
@@ -94,6 +98,21 @@ export const Answers = record({
     }),
   ),
 });
+
+export const QuestionBody = record({ validator: int, afterEnd: bool, salt: long, groups: bytes, known: bytes });
+export type QuestionBody = Value<typeof QuestionBody>;
+
+export const EntryQuestion = record({ key: Digest, body: QuestionBody, signature: hex(64) });
+
+export const OwnEntries = record({
+  clockNs: long,
+  hasLines: bool,
+  keys: record({ key: Digest, revoked: list(Digest), suspended: bool }),
+  sums: bytes,
+  entries: bytes,
+  more: bool,
+});
+export type OwnEntries = Value<typeof OwnEntries>;
 
 export const LotResult = record({
   lot: text,
@@ -121,7 +140,7 @@ const Row = record({
   deposit: money,
   rank: Rank,
   replaces: optional(Digest),
-  standing: choice("funded", "bad_signature", "unfunded", "withdrawn", "applied", "void"),
+  standing: choice("funded", "bad_signature", "unfunded", "withdrawn", "applied", "void", "revoked", "suspended"),
 });
 export type Row = Value<typeof Row>;
 

@@ -1,59 +1,51 @@
-import { ed25519, ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import type { Clock } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
-import { check, type Hex, int, money } from "./codec.ts";
-import { hash, ZERO_DIGEST } from "./hash.ts";
-import { Digest } from "./records.ts";
+import { check, decode, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
+import type { Entry, Line } from "./entry.ts";
+import { BODY_AT, datedHeader, headerOf, PROOF_AT, plainHeader, SALT_AT, SIGNATURE_AT, U_AT } from "./entry.ts";
+import { signedPart, slotOf } from "./entry.ts";
+import { Envelopes, scalar } from "./envelope.ts";
+import { hash } from "./hash.ts";
+import { lineId } from "./lines.ts";
+import { Digest, EntryQuestion, QuestionBody } from "./records.ts";
 
-const VERSION = 1;
-const COUNTED = 2;
-const MAX_SHORT = 0xffff;
-const REVISION_AT = 2;
-const LOT_AT = 4;
-const DEPOSIT_AT = 38;
-const ORIGINAL_AT = 46;
-const U_AT = 78;
-const BID = 1;
-const WITHDRAWAL = 2;
-const DATED = 0x80;
-const DATED_WITHDRAWAL = 0xc0;
-const HIGH_MASK = 2 ** 30 - 1;
-/** A dated revision's lowest ten bits are the top of the deposit's first two bytes. */
-const LOW_RANGE = 2 ** 10;
-const LOW_SHIFT = 6;
 const EPOCH_MS = Date.UTC(2025, 0);
-const MAX_REVISION = 2 ** 40 - 1;
-const LAST_DATE = MAX_REVISION - 2 ** 20;
-const ELEMENT_BYTES = 32;
-const BODY_BYTES = 24;
-const PROOF_BYTES = 128;
-/** Tables of multiples make each later bid three times as quick, and cost as much as this many bids without them. */
-const BIDS_BEFORE_TABLES = 12;
-const TABLE_WINDOW_BITS = 8;
-
-const { Point } = ristretto255;
-const ORDER = Point.Fn.ORDER;
-
-/** A bid or a withdrawal, ready to send. Keep it until it has a receipt: a retry must send these very bytes. */
-export interface Entry {
-  auction: Hex;
-  shard: number;
-  slot: Hex;
-  bytes: Uint8Array;
-}
+const LEAST_REVISION = 2 ** 16;
+const MOST_REVISION = 2 ** 40 - 1;
+/** However wrong a time is, this leaves more revisions than an account has entries. */
+const LAST_DATE = MOST_REVISION - 2 ** 20;
+const CENTS_BYTES = 8;
+const PADDING = new Uint8Array(PROOF_AT - BODY_AT - CENTS_BYTES);
+const NO_MARK: Hex = "00".repeat(8);
 
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
 export const untaken = new WeakSet<Entry>();
 
-export interface Draft {
+/** Whoever can predict it can read a plain or write-only bid. */
+type Random = (size: number) => Uint8Array;
+
+/** One of the account's lines. */
+export interface Place {
   /** The lot's position in the listing. */
   lot: number;
+  line: Line;
+  /** The trader's own name for the bid, by which the command line finds it. */
+  reference?: string;
+}
+
+/** With neither `line` nor `replaces` it is a plain bid, which is write-only and stands beside all others. */
+export interface Draft extends Omit<Place, "line"> {
+  /** The bid becomes this line's value, in place of any that it had. */
+  line?: Line;
+  /** Or else any entry of the line. */
+  replaces?: Entry;
   amountCents: bigint;
   /** Validators see it, so it must not follow from the amount. */
   depositCents: bigint;
-  /** The latest entry sealed for the bid that this one replaces, whether or not it was sent or has a receipt. */
-  replaces?: Entry;
+  /** Whether to seal it so that not even the account's key can read it before the close. */
+  writeOnly?: boolean;
 }
 
 /** The secret in an account's key file. */
@@ -63,127 +55,139 @@ export function readSeed(json: string): Uint8Array {
   return Digest.encode(seed);
 }
 
-function secondGenerator() {
-  const uniform = hexToBytes(hash("tdh2-generator", int.encode(0)) + hash("tdh2-generator", int.encode(1)));
-  const point = ristretto255_hasher.deriveToCurve?.(uniform);
-  check(point !== undefined, "@noble/curves cannot derive an element");
-  return point;
-}
+export const revisionAt = (timeMs: number) =>
+  Math.max(LEAST_REVISION, Math.min(Math.floor(timeMs) - EPOCH_MS, LAST_DATE));
 
-function view(bytes: Uint8Array): DataView {
-  return new DataView(bytes.buffer, bytes.byteOffset);
-}
-
-function revisionOf(entry: Uint8Array): number {
-  const fields = view(entry);
-  if (fields.getUint8(0) < DATED) {
-    return fields.getUint8(0) === COUNTED ? fields.getUint16(REVISION_AT) : 0;
-  }
-  return (fields.getUint32(0) & HIGH_MASK) * LOW_RANGE + (fields.getUint16(DEPOSIT_AT) >> LOW_SHIFT);
-}
-
-/** Turns a header of version 1 into a dated one. */
-function date(header: Uint8Array, kind: number, revision: number): void {
-  const fields = view(header);
-  fields.setUint32(0, ((kind === BID ? DATED : DATED_WITHDRAWAL) << 24) | Math.floor(revision / LOW_RANGE));
-  fields.setUint16(DEPOSIT_AT, fields.getUint16(DEPOSIT_AT) | ((revision % LOW_RANGE) << LOW_SHIFT));
-}
-
-/** Makes one account's entries in one auction. It does not check them against the listing or the account's funds. */
+/** Makes and reads one account's entries in one auction. It does not check them against the listing or the account's funds. */
 export class Sealer {
+  readonly key: Hex;
+  readonly shard: number;
   readonly #seed: Uint8Array;
-  readonly #publicKey: Uint8Array;
-  readonly #second = secondGenerator();
-  readonly #sealingKey: InstanceType<typeof Point>;
-  #bids = 0;
-  /** The highest revision sealed here for each original, in case the caller passes an entry that is not the latest. */
-  readonly #revisions = new Map<Hex, number>();
-  private readonly shard: number;
+  private readonly envelopes: Envelopes;
+  /** The highest revision that it has sealed or seen on each line. */
+  private readonly revisions = new Map<string, number>();
 
-  /** @param nowMs orders its changes among other senders'. `Client.clock` gives the validators' time */
+  /** @param clock from `Client.clock`. Without one it seals only plain bids */
   constructor(
     private readonly cluster: Cluster,
-    private readonly auction: Hex,
+    readonly auction: Hex,
     account: string,
     seed: Uint8Array,
-    private readonly nowMs: () => number = () => Date.now(),
+    private readonly clock?: Pick<Clock, "passedMs">,
   ) {
     this.#seed = seed;
-    this.#publicKey = ed25519.getPublicKey(seed);
-    this.#sealingKey = Point.fromHex(cluster.sealingKey);
+    this.key = bytesToHex(ed25519.getPublicKey(seed));
     this.shard = cluster.shardOf(account);
+    this.envelopes = new Envelopes(cluster.sealingKey);
   }
 
-  /** Whoever can predict `random` can read the bid. */
-  bid(draft: Draft, random: (size: number) => Uint8Array = randomBytes): Entry {
-    if (this.#bids++ === BIDS_BEFORE_TABLES) {
-      for (const point of [Point.BASE, this.#second, this.#sealingKey]) {
-        point.precompute(TABLE_WINDOW_BITS);
-      }
+  bid(draft: Draft, random: Random = randomBytes): Entry {
+    const { lot, line, replaces, reference, depositCents } = draft;
+    const plaintext = concatBytes(money.encode(draft.amountCents), PADDING);
+    if (line === undefined && !replaces) {
+      check(!reference, "a bid with a reference needs a line");
+      return this.seal(plainHeader(lot, this.key, depositCents), plaintext, scalar(random(64)), random);
     }
-    const r = bytesToNumberLE(random(64)) % ORDER;
-    const s = bytesToNumberLE(random(64)) % ORDER;
-    const u = Point.BASE.multiply(r).toBytes();
-    const mask = hexToBytes(hash("tdh2-mask", u, this.#sealingKey.multiply(r).toBytes()));
-    const amount = money.encode(draft.amountCents);
-    const body = mask.slice(0, BODY_BYTES).map((byte, at) => byte ^ (amount[at] ?? 0));
-    const front = concatBytes(this.header(BID, draft.lot, draft.depositCents, draft.replaces), u, body);
-
-    const points = [this.#second.multiply(r), Point.BASE.multiply(s), this.#second.multiply(s)];
-    const commitments = concatBytes(...points.map((point) => point.toBytes()));
-    const label = hash("label-bid", this.slot(front));
-    const e = bytesToNumberLE(hexToBytes(hash("tdh2-challenge", this.cluster.sealingKey, label, u, commitments, body)));
-    return this.sign(front, concatBytes(commitments, numberToBytesLE((s + e * r) % ORDER, ELEMENT_BYTES)));
+    const place = this.placeOf(replaces ?? { lot, line: line as Line, reference });
+    check(place.lot === lot && (!replaces || line === undefined), "a replacement keeps its bid's lot and line");
+    const mark = reference === undefined ? place.mark : this.mark(lot, reference);
+    const header = this.header({ ...place, mark, withdrawal: false, depositCents }, plaintext, random);
+    return this.seal(header, plaintext, draft.writeOnly ? scalar(random(64)) : this.randomness(header), random);
   }
 
-  /** Withdraws a bid, given the latest entry sealed for it. */
-  withdrawal(latest: Entry): Entry {
-    const header = this.header(WITHDRAWAL, view(this.own(latest)).getUint16(LOT_AT), 0n, latest);
-    const front = concatBytes(header, new Uint8Array(ELEMENT_BYTES + BODY_BYTES));
-    return this.sign(front, new Uint8Array(PROOF_BYTES));
+  /** Withdraws a line, given its place or any of its entries. That also overrides earlier bids which have yet to arrive. */
+  withdrawal(line: Place | Entry, random: Random = randomBytes): Entry {
+    const plaintext = new Uint8Array(PROOF_AT - BODY_AT);
+    const header = this.header({ ...this.placeOf(line), withdrawal: true, depositCents: 0n }, plaintext, random);
+    return this.sign(concatBytes(header, new Uint8Array(PROOF_AT - U_AT)), new Uint8Array(SIGNATURE_AT - PROOF_AT));
   }
 
-  private header(kind: number, lot: number, depositCents: bigint, latest?: Entry): Uint8Array {
-    check(Number.isInteger(lot) && lot >= 0 && lot <= MAX_SHORT, `no listing has a lot at position ${lot}`);
-    const { original, revision } = latest ? this.changeAfter(latest) : { original: ZERO_DIGEST, revision: 0 };
-    const header = concatBytes(
-      Uint8Array.of(VERSION, kind),
-      int.encode(lot),
-      this.#publicKey,
-      money.encode(depositCents),
-      Digest.encode(original),
-    );
-    if (latest) {
-      date(header, kind, revision);
+  /** The cents that validators will open. There are none for a withdrawal, a plain or write-only bid, or another key's. */
+  readBack({ bytes }: Entry): bigint | undefined {
+    const r = this.randomness(bytes.subarray(0, U_AT));
+    const plaintext = this.envelopes.reopen(bytes.subarray(U_AT, BODY_AT), bytes.subarray(BODY_AT, PROOF_AT), r);
+    if (!plaintext || plaintext.subarray(CENTS_BYTES).some((byte) => byte !== 0)) {
+      return undefined;
     }
+    const cents = decode(long, plaintext.subarray(0, CENTS_BYTES));
+    return cents >= 0n && cents <= MAX_CENTS ? cents : undefined;
+  }
+
+  /** Makes sure that what it seals next on the entry's line overrides that entry. */
+  see(entry: Entry): void {
+    check(entry.auction === this.auction, "to change a bid, pass an entry of this auction, not its slot");
+    const header = headerOf(entry);
+    this.revisions.set(lineId(header), Math.max(header.revision, this.revisions.get(lineId(header)) ?? 0));
+  }
+
+  /** What stands for a reference in a header. Only the key can work it out. */
+  mark(lot: number, reference: string): Hex {
+    return reference ? this.secret("reference-mark", int.encode(lot), text.encode(reference)).slice(0, 16) : NO_MARK;
+  }
+
+  /**
+   * The line that the command line gives a further bid with these words, so that a bid placed by both stands once.
+   *
+   * @param twin how many bids with the same words come before it
+   */
+  furtherLine({ lot, amountCents, reference = "" }: Omit<Draft, "depositCents">, twin = 0): Line {
+    const words = [int.encode(lot), money.encode(amountCents), text.encode(reference), int.encode(twin)];
+    return this.secret("further-line", ...words).slice(0, 32);
+  }
+
+  /** A signed question about the account's entries. */
+  question(body: QuestionBody): Uint8Array {
+    const signed = hash("entry-question", this.cluster.id, this.auction, QuestionBody.encode(body));
+    return EntryQuestion.encode({ key: this.key, body, signature: bytesToHex(this.signature(signed)) });
+  }
+
+  private placeOf(given: Place | Entry): { lot: number; line: Line; mark: Hex } {
+    if (typeof given === "object" && "lot" in given) {
+      return { lot: given.lot, line: given.line, mark: this.mark(given.lot, given.reference ?? "") };
+    }
+    this.see(given);
+    return headerOf(given);
+  }
+
+  private header(
+    value: { lot: number; line: Line; mark: Hex; withdrawal: boolean; depositCents: bigint },
+    plaintext: Uint8Array,
+    random: Random,
+  ): Uint8Array {
+    check(this.clock?.passedMs !== undefined, "lines are dated by the validators: give the sealer client.clock()");
+    const revision = Math.max(revisionAt(this.clock.passedMs()), 1 + (this.revisions.get(lineId(value)) ?? 0));
+    check(revision <= MOST_REVISION, "this line can no longer be changed");
+    const header = datedHeader({ ...value, key: this.key, revision });
+    // One r with two amounts would show their difference, so the salt covers the amount in case `random` repeats itself.
+    header.set(hexToBytes(this.secret("entry-salt", header, random(32), plaintext).slice(0, 16)), SALT_AT);
+    this.revisions.set(lineId(value), revision);
     return header;
   }
 
-  private changeAfter(latest: Entry): { original: Hex; revision: number } {
-    const bytes = this.own(latest);
-    const named = bytesToHex(bytes.subarray(ORIGINAL_AT, U_AT));
-    const original = named === ZERO_DIGEST ? latest.slot : named;
-    const next = 1 + Math.max(revisionOf(bytes), this.#revisions.get(original) ?? 0);
-    const revision = Math.max(next, MAX_SHORT + 1, Math.min(Math.floor(this.nowMs()) - EPOCH_MS, LAST_DATE));
-    check(revision <= MAX_REVISION, "this bid can no longer be changed");
-    this.#revisions.set(original, revision);
-    return { original, revision };
+  private randomness(header: Uint8Array): bigint {
+    return scalar(hexToBytes(this.secret("entry-randomness", header)));
   }
 
-  private own(entry: Entry): Uint8Array {
-    check(entry.auction === this.auction, "to change a bid, pass its latest entry in this auction, not its slot");
-    return entry.bytes;
+  private secret(domain: string, ...parts: Uint8Array[]): Hex {
+    return hash(domain, this.#seed, this.auction, ...parts);
   }
 
-  private slot(front: Uint8Array): Hex {
-    return hash("slot", this.auction, int.encode(this.shard), front);
+  private seal(header: Uint8Array, plaintext: Uint8Array, r: bigint, random: Random): Entry {
+    const { u, body } = this.envelopes.seal(plaintext, r);
+    const front = concatBytes(header, u, body);
+    const label = hash("label-bid", slotOf(this.auction, this.shard, front));
+    return this.sign(front, this.envelopes.prove(label, u, body, r, scalar(random(64))));
   }
 
   private sign(front: Uint8Array, proof: Uint8Array): Entry {
-    const slot = this.slot(front);
-    const signature = ed25519.sign(hexToBytes(hash("entry-signature", slot, proof)), this.#seed);
-    const entry = { auction: this.auction, shard: this.shard, slot, bytes: concatBytes(front, proof, signature) };
+    const { auction, shard } = this;
+    const slot = slotOf(auction, shard, front);
+    const entry = { auction, shard, slot, bytes: concatBytes(front, proof, this.signature(signedPart(slot, proof))) };
     untaken.add(entry);
     return entry;
+  }
+
+  private signature(digest: Hex): Uint8Array {
+    return ed25519.sign(hexToBytes(digest), this.#seed);
   }
 }

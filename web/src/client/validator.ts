@@ -2,8 +2,8 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import type { Cluster } from "./cluster.ts";
 import { type Codec, check, decode, type Hex } from "./codec.ts";
 import type { LotResult, ProvedPage, Rank, Reason, Receipt } from "./records.ts";
-import { Answers, AuctionInfo, Auctions, CertifiedResult, Listing, Pages, ProvedLot, Status } from "./records.ts";
-import type { Entry } from "./sealer.ts";
+import { Answers, AuctionInfo, Auctions, CertifiedResult, Listing, OwnEntries, Pages, ProvedLot, Status } from "./records.ts";
+import type { Entry } from "./entry.ts";
 import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";
@@ -12,6 +12,7 @@ export const TIMEOUT_MS = 15_000;
 const ROWS_PER_PAGE = 64;
 const NOT_YET = 204;
 const SERVER_ERROR = 500;
+const BUSY = 503;
 
 /** One request to one validator's process in a shard: a POST if it has a body. */
 export type Transport = (
@@ -35,8 +36,11 @@ export type Fate =
 /** A validator's word that the request is at fault, so that asking again would not help. */
 export class Rejected extends Error {}
 
+/** A validator's word that it may answer the same request in a moment. */
+export class Busy extends Error {}
+
 function problem(status: number, body: Uint8Array): Error {
-  const Kind = status < SERVER_ERROR ? Rejected : Error;
+  const Kind = status < SERVER_ERROR ? Rejected : status === BUSY ? Busy : Error;
   try {
     return new Kind(String(JSON.parse(new TextDecoder().decode(body)).detail));
   } catch {
@@ -73,6 +77,11 @@ export class Validator {
     const listing = await this.ask(Listing, 0, `/v1/auctions/${auction}/listing`);
     check(this.cluster.auctionId(listing) === auction, "the listing is another auction's");
     return listing;
+  }
+
+  /** Its word, in answer to a `Sealer.question`. */
+  ownEntries(auction: Hex, shard: number, question: Uint8Array): Promise<OwnEntries> {
+    return this.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries`, question);
   }
 
   /** Only an acknowledgment is proof. */

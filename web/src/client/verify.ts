@@ -4,7 +4,7 @@ import { check, decode, type Hex, long } from "./codec.ts";
 import { hash, leadsTo, merkleRoot } from "./hash.ts";
 import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt, Row } from "./records.ts";
 import { BatchHeader, LotResult, Page, Summary } from "./records.ts";
-import type { Entry } from "./sealer.ts";
+import type { Entry } from "./entry.ts";
 
 const AMOUNT_BYTES = 8;
 

@@ -25,20 +25,14 @@ final class ClockReading {
             clockNs = Math.clamp(clockNs, 0, Long.MAX_VALUE / 2);
         }
 
-        /** The stopwatch may run fast, so only the part of its time that has surely passed is added. */
         long leastNs(Moment now) {
-            long sinceNs = now.stopwatchNs() - answeredNs;
-            return clockNs + sinceNs - sinceNs / DRIFT;
+            return clockNs + now.stopwatchNs() - answeredNs;
         }
 
         long mostNs(Moment now) {
-            long sinceNs = now.stopwatchNs() - askedNs;
-            return clockNs + sinceNs + sinceNs / DRIFT;
+            return clockNs + now.stopwatchNs() - askedNs;
         }
     }
-
-    /** A stopwatch is taken to err by at most one part in so many, which is twice what a common crystal does. */
-    private static final long DRIFT = 5_000;
 
     /** A stopwatch stands still in sleep. The wall clock then moves against it, as it also does when it is set. */
     private static final Duration STEP = Duration.ofMillis(100);

@@ -1,0 +1,67 @@
+/** A stopwatch stands still in sleep. The wall clock then moves against it, as it also does when it is set. */
+const STEP_MS = 100;
+const FRESH_MS = 60_000;
+
+/** One validator's time, and this machine's stopwatch when it arrived. */
+export interface Sample {
+  clockMs: number;
+  stopwatchMs: number;
+}
+
+export const sampleOf = (clockNs: bigint): Sample => ({
+  clockMs: Number(clockNs / 1_000_000n),
+  stopwatchMs: performance.now(),
+});
+
+/** How far this machine's wall clock is from its stopwatch. That stays the same while both run. */
+const gapMs = () => Date.now() - performance.now();
+
+/** The validators' time, carried forward by this machine's stopwatch. This machine's own time plays no part. */
+export class Clock {
+  private last: { aheadMs: number; gapMs: number; beganMs: number } | undefined;
+  private renewing = false;
+
+  /** @param ask gives a quorum's clocks */
+  constructor(
+    private readonly overlap: number,
+    private readonly ask: () => Promise<Sample[]>,
+  ) {}
+
+  /**
+   * The latest time known to have passed. It throws if the machine may have slept since the last reading, because a change
+   * would then be dated too early and could lose to an older one. It renews an old reading in the background.
+   */
+  passedMs(): number {
+    const { last } = this;
+    const isRunning = last !== undefined && Math.abs(gapMs() - last.gapMs) < STEP_MS;
+    if (!this.renewing && !(isRunning && performance.now() - last.beganMs < FRESH_MS)) {
+      this.renewing = true;
+      const done = () => {
+        this.renewing = false;
+      };
+      this.read().then(done, done);
+    }
+    if (!isRunning) {
+      throw new Error("this machine has slept or its clock was set, so await client.clock() and seal again");
+    }
+    return performance.now() + last.aheadMs;
+  }
+
+  /** The same for timing polls, where this machine's time will do until there is a reading. */
+  guessMs(): number {
+    return Date.now() + (this.last ? this.last.aheadMs - this.last.gapMs : 0);
+  }
+
+  async read(): Promise<void> {
+    await this.readWith(this.ask);
+  }
+
+  /** Takes the time from a quorum's answers. Liars cannot move the (2q - n)th highest outside the honest clocks. */
+  async readWith<T extends Sample>(ask: () => Promise<T[]>): Promise<T[]> {
+    const began = { gapMs: gapMs(), beganMs: performance.now() };
+    const samples = await ask();
+    const aheadMs = samples.map(({ clockMs, stopwatchMs }) => clockMs - stopwatchMs).sort((a, b) => b - a);
+    this.last = { ...began, aheadMs: aheadMs[this.overlap - 1] as number };
+    return samples;
+  }
+}

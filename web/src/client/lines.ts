@@ -1,0 +1,62 @@
+/** What the tally would make of one account's entries in one auction, if these were all of them. */
+import type { Hex } from "./codec.ts";
+import { type Header, lineDigits } from "./entry.ts";
+
+/** What the rules look at. `amountCents` is missing in a withdrawal, and where the key cannot read it. */
+export type Word = Pick<Header, "lot" | "line" | "revision" | "withdrawal" | "depositCents"> & {
+  slot: Hex;
+  amountCents: bigint | undefined;
+};
+
+export interface LineValue<W extends Word> {
+  /** The line's last word, which is a bid or a withdrawal. */
+  top: W;
+  /** What that has overridden, from the top down. */
+  earlier: W[];
+  /** The entry whose rank a bid has in a tie. */
+  tie: W;
+  /** Whether it is a bid whose deposit does not fit the funds. */
+  unfunded: boolean;
+}
+
+export const lineId = ({ lot, line }: Pick<Header, "lot" | "line">) => `${lot}/${lineDigits(line)}`;
+
+/** Negative if `a` overrides `b`: the highest revision does, then a withdrawal, and then the lowest slot. */
+const topFirst = (a: Word, b: Word) =>
+  b.revision - a.revision || Number(b.withdrawal) - Number(a.withdrawal) || (a.slot < b.slot ? -1 : 1);
+
+/** The entries down from a bid that have its very price and deposit. Sealing a price again costs no rank. */
+function unbrokenRun<W extends Word>(top: W, earlier: W[]): W[] {
+  const isSame = ({ amountCents, depositCents }: W) =>
+    amountCents !== undefined && amountCents === top.amountCents && depositCents === top.depositCents;
+  const end = earlier.findIndex((word) => !isSame(word));
+  return [top, ...(end < 0 ? earlier : earlier.slice(0, end))];
+}
+
+/**
+ * Each line's value, in the rank order of their tops.
+ *
+ * @param inRankOrder each slot once, and those with no known rank last
+ * @param fundsCents without it, every deposit is taken to fit
+ */
+export function lineValues<W extends Word>(inRankOrder: W[], fundsCents?: bigint): LineValue<W>[] {
+  const ranks = new Map(inRankOrder.map((word, rank) => [word, rank]));
+  const byRank = (a: W, b: W) => (ranks.get(a) ?? 0) - (ranks.get(b) ?? 0);
+  const lines = new Map<string, [W, ...W[]]>();
+  for (const word of inRankOrder.toSorted(topFirst)) {
+    const line = lines.get(lineId(word));
+    if (line) {
+      line.push(word);
+    } else {
+      lines.set(lineId(word), [word]);
+    }
+  }
+  let takenCents = 0n;
+  return [...lines.values()]
+    .sort(([a], [b]) => byRank(a, b))
+    .map(([top, ...earlier]) => {
+      const unfunded = fundsCents !== undefined && takenCents + top.depositCents > fundsCents;
+      takenCents += unfunded ? 0n : top.depositCents;
+      return { top, earlier, tie: unbrokenRun(top, earlier).sort(byRank)[0] ?? top, unfunded };
+    });
+}

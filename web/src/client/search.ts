@@ -1,0 +1,118 @@
+/** Reads an account's entries from a quorum. An entry with a receipt is on q disks, so an honest one of them holds it. */
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { type Sample, sampleOf } from "./clock.ts";
+import type { Cluster } from "./cluster.ts";
+import { check, type Hex } from "./codec.ts";
+import { ENTRY_BYTES, type Entry, headerOf, isCurrentForm, isWellSigned, slotOf } from "./entry.ts";
+import type { OwnEntries } from "./records.ts";
+import type { Sealer } from "./sealer.ts";
+import { Busy, Rejected, type Validator } from "./validator.ts";
+
+/** How long the first q have before the rest are asked too, and how long a busy one is left alone. */
+const PAUSE_MS = 100;
+const BUSY_TRIES = 80;
+const ALL_GROUPS = new Uint8Array(32).fill(0xff);
+const MARK_DIGITS = 16;
+/** The most that a question may list, and the pages that so many take if each entry has a batch to itself. */
+const MOST_KNOWN = 262_144;
+const MOST_PAGES = 1_024;
+
+/** All that one validator holds, unverified. */
+export interface Holding extends Sample, Pick<OwnEntries, "hasLines" | "keys"> {
+  entries: Entry[];
+}
+
+/** The first q answers. It throws if there cannot be so many, with a refusal's words if 2q - n gave the same. */
+export function ofQuorum<T>(
+  cluster: Cluster,
+  unasked: Validator[],
+  ask: (validator: Validator) => Promise<T>,
+): Promise<T[]> {
+  return new Promise((resolve, reject) => {
+    const answers: T[] = [];
+    const errors: Error[] = [];
+    let over = false;
+    const end = (settle: () => void) => {
+      over = true;
+      clearTimeout(timer);
+      settle();
+    };
+    const patiently = async (validator: Validator, tries = 1): Promise<T> =>
+      ask(validator).catch(async (error) => {
+        if (over || !(error instanceof Busy) || tries === BUSY_TRIES) {
+          throw error;
+        }
+        await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+        return patiently(validator, tries + 1);
+      });
+    const failed = (error: Error) => {
+      errors.push(error);
+      const alike = errors.filter((other) => other instanceof Rejected && other.message === error.message);
+      if (alike.length >= cluster.overlap) {
+        end(() => reject(error));
+      }
+      askMore(1);
+    };
+    const counted = () => {
+      if (answers.length === cluster.quorum) {
+        end(() => resolve([...answers]));
+      } else if (answers.length + errors.length === cluster.members.length) {
+        const problem = `${cluster.quorum} validators must answer, and ${answers.length} did (${errors.at(-1)})`;
+        end(() => reject(new AggregateError(errors, problem)));
+      }
+    };
+    const askMore = (count: number) => {
+      for (const validator of over ? [] : unasked.splice(0, count)) {
+        void patiently(validator)
+          .then((answer) => answers.push(answer), failed)
+          .then(counted);
+      }
+    };
+    const timer = setTimeout(() => askMore(unasked.length), PAUSE_MS);
+    askMore(cluster.quorum);
+  });
+}
+
+/** Asks one validator for page after page. */
+export async function holdingAt(validator: Validator, number: number, sealer: Sealer): Promise<Holding> {
+  const { auction, shard } = sealer;
+  const entries: Entry[] = [];
+  for (let pages = 1; ; pages++) {
+    const known = hexToBytes(entries.map(({ slot }) => slot.slice(0, MARK_DIGITS)).join(""));
+    const question = sealer.question({ validator: number, afterEnd: false, salt: 0n, groups: ALL_GROUPS, known });
+    const page = await validator.ownEntries(auction, shard, question);
+    const sample = sampleOf(page.clockNs);
+    check(page.entries.length % ENTRY_BYTES === 0, "the entries are not whole");
+    for (let at = 0; at < page.entries.length; at += ENTRY_BYTES) {
+      const bytes = page.entries.slice(at, at + ENTRY_BYTES);
+      entries.push({ auction, shard, slot: slotOf(auction, shard, bytes), bytes });
+    }
+    if (!page.more) {
+      return { ...sample, hasLines: page.hasLines, keys: page.keys, entries };
+    }
+    check(entries.length <= MOST_KNOWN && pages < MOST_PAGES, "it shows more than an account can have");
+  }
+}
+
+/** The entries that can count, each once. They are signed by the key that 2q - n say the auction takes, so a liar adds none. */
+export function unite(cluster: Cluster, holdings: Holding[]): Entry[] {
+  const agreed = (claim: (holding: Holding) => boolean) => holdings.filter(claim).length >= cluster.overlap;
+  if (agreed(({ hasLines }) => !hasLines)) {
+    throw new Error("the auction was listed before version 4, and has no lines");
+  }
+  const taken = holdings.find(({ keys }) => agreed((other) => other.keys.key === keys.key))?.keys.key;
+  if (taken === undefined) {
+    throw new Error("the account's key was being replaced, so read again");
+  }
+  const found = new Map<Hex, Entry>();
+  for (const { entries } of agreed(({ keys }) => keys.suspended) ? [] : holdings) {
+    for (const entry of entries.filter((it) => !found.has(it.slot) && headerOf(it).key === taken)) {
+      if (!isWellSigned(entry)) {
+        // Only a liar shows a forgery, and the rest of its word is not worth checking.
+        break;
+      }
+      found.set(entry.slot, entry);
+    }
+  }
+  return [...found.values()].filter(isCurrentForm);
+}

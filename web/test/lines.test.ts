@@ -1,0 +1,198 @@
+/** Lines, against the vectors of Java's LineVectorsTest and against validators that are played here. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { type TestContext, test } from "node:test";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import * as gavel from "../src/client/index.ts";
+import { cents, drawing } from "./vectors.ts";
+
+const vectors = JSON.parse(
+  readFileSync(new URL("../../protocol/src/test/resources/line-vectors.json", import.meta.url), "utf8"),
+);
+const { auction } = vectors;
+const { headerOf } = gavel;
+const cluster = new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
+const EPOCH_MS = Date.UTC(2025, 0);
+const NOW_MS = Date.UTC(2027, 0);
+const HOUR_MS = 3_600_000;
+const DRAFT = { lot: 3, line: 1, amountCents: 190n, depositCents: 500n };
+
+const optionalCents = (money?: string) => (money ? cents(money) : undefined);
+const sealerWith = (clock?: Pick<gavel.Clock, "passedMs">, seed: string = vectors.seed) =>
+  new gavel.Sealer(cluster, auction, "hydro", hexToBytes(seed), clock);
+const sealerAt = (timeMs: number, seed?: string) => sealerWith({ passedMs: () => timeMs }, seed);
+const topOf = (...entries: gavel.Entry[]) =>
+  gavel.lineValues(entries.map((entry) => ({ ...entry, ...headerOf(entry), amountCents: undefined })))[0]?.top.slot;
+
+/** What one validator says. It gives its entries one to a page, and no receipts. */
+interface Played {
+  timeMs: number;
+  entries?: gavel.Entry[];
+  key?: string;
+}
+
+/** A client whose validators are played, each by its place among those that were asked. */
+function playing(play: (turn: number) => Played | undefined): gavel.Client {
+  const asked: gavel.Member[] = [];
+  return new gavel.Client(cluster, (member) => async (_, path, body) => {
+    const played = play(asked.includes(member) ? asked.indexOf(member) : asked.push(member) - 1);
+    if (!played) {
+      throw new gavel.Unsent("it is down");
+    }
+    const clockNs = BigInt(played.timeMs) * 1_000_000n;
+    if (path.includes("/receipts")) {
+      return { status: 200, body: gavel.Answers.encode({ certificates: [], answers: [] }) };
+    }
+    if (!body) {
+      const status = { cluster: cluster.id, validator: 1, shard: 0, clockNs, ready: true, leader: 1, logHeight: 0n };
+      return { status: 200, body: gavel.Status.encode({ ...status, voting: [] }) };
+    }
+    const question = gavel.decode(gavel.EntryQuestion, body);
+    const left = played.entries?.slice(question.body.known.length / 8) ?? [];
+    const keys = { key: played.key ?? question.key, revoked: [], suspended: false };
+    const entries = concatBytes(...left.slice(0, 1).map(({ bytes }) => bytes));
+    const page = { clockNs, hasLines: true, keys, sums: new Uint8Array(), entries, more: left.length > 1 };
+    return { status: 200, body: gavel.OwnEntries.encode(page) };
+  });
+}
+
+/** Sets this machine's wall clock, and stops it and the stopwatch. Returns what moves each. */
+function machineAt(t: TestContext, wallMs: number) {
+  const now = { wallMs, stopwatchMs: 0 };
+  t.mock.method(Date, "now", () => now.wallMs);
+  t.mock.method(performance, "now", () => now.stopwatchMs);
+  return now;
+}
+
+test("revisions and further lines are Java's", () => {
+  for (const { timeNs, revision } of vectors.revisions) {
+    assert.equal(gavel.revisionAt(Number(BigInt(timeNs) / 1_000_000n)), revision);
+  }
+  for (const { lot, amount, reference, twin, line } of vectors.furtherLines) {
+    assert.equal(sealerWith().furtherLine({ lot, amountCents: cents(amount), reference }, twin), line);
+  }
+});
+
+test("bids and withdrawals on lines have Java's bytes, and a bare key reads them back", () => {
+  assert.ok(vectors.entries.length > 0);
+  for (const vector of vectors.entries) {
+    const { lot, line, reference, writeOnly, revision } = vector;
+    const sealer = sealerAt(EPOCH_MS + revision);
+    // No date gives the very last revisions, so the sealer must first see the one before.
+    if (revision > gavel.revisionAt(Infinity)) {
+      const before = hexToBytes(vector.entry).map((byte, at) => (at === 39 ? byte & 0xbf : byte));
+      sealer.see({ auction, shard: vectors.shard, slot: vector.slot, bytes: before });
+    }
+    const amountCents = optionalCents(vector.amount);
+    const draft = { lot, line, reference, writeOnly, depositCents: cents(vector.deposit) };
+    const random = drawing(vector.random);
+    const made = amountCents ? sealer.bid({ ...draft, amountCents }, random) : sealer.withdrawal(draft, random);
+    assert.deepEqual([made.slot, bytesToHex(made.bytes)], [vector.slot, vector.entry]);
+    assert.deepEqual([headerOf(made).revision, headerOf(made).mark], [revision, vector.mark]);
+    assert.equal(sealerWith().readBack(made), optionalCents(vector.readBack));
+    assert.equal(sealerWith(undefined, "11".repeat(32)).readBack(made), undefined);
+  }
+});
+
+test("what stands, how it ties and what is unfunded are Java's", () => {
+  assert.ok(vectors.books.length > 0);
+  for (const book of vectors.books) {
+    const words: gavel.Word[] = book.entries.map((word: { amount?: string; deposit: string }) => ({
+      ...word,
+      amountCents: optionalCents(word.amount),
+      depositCents: cents(word.deposit),
+    }));
+    const at = (word?: gavel.Word) => (word ? words.indexOf(word) : -1);
+    const values = gavel.lineValues(words, cents(book.funds));
+    const bids = values.filter(({ top }) => !top.withdrawal);
+    const below = new Map(
+      values.flatMap(({ top, earlier }) => [top, ...earlier].map((word, down) => [word, at(earlier[down])])),
+    );
+    assert.deepEqual(
+      {
+        below: words.map((word) => below.get(word)),
+        standing: bids.map(({ top }) => at(top)),
+        tieEntries: bids.map(({ tie }) => at(tie)),
+        unfunded: values.filter(({ unfunded }) => unfunded).map(({ top }) => at(top)),
+      },
+      { below: book.below, standing: book.standing, tieEntries: book.tieEntries, unfunded: book.unfunded },
+    );
+  }
+});
+
+test("each change of a plain bid is on its line with a higher revision, whichever of its entries it is given", () => {
+  let nowMs = EPOCH_MS + 5e10;
+  const own = sealerWith({ passedMs: () => nowMs-- });
+  const draft = { lot: 3, amountCents: 1n, depositCents: gavel.MAX_CENTS };
+  const original = own.bid(draft);
+  const first = own.bid({ ...draft, replaces: original });
+  const second = own.bid({ ...draft, replaces: original });
+  const late = sealerAt(EPOCH_MS + 6e10 + 1023).bid({ ...draft, replaces: original });
+  const changes = [first, second, own.withdrawal(first), own.withdrawal(late)].map(headerOf);
+  assert.deepEqual(
+    changes.map(({ revision, lot, line }) => [revision, lot, line]),
+    [5e10, 5e10 + 1, 5e10 + 2, 6e10 + 1024].map((expected) => [expected, 3, original.slot.slice(0, 32)]),
+  );
+});
+
+test("a line is never dated by this machine's clock, and one that is not a line is refused", () => {
+  assert.throws(() => sealerWith().bid(DRAFT), /client\.clock\(\)/);
+  assert.throws(() => sealerWith(Date.now as never).withdrawal(DRAFT), /client\.clock\(\)/);
+  for (const line of [0, 1.5, "1", "00".repeat(16)]) {
+    assert.throws(() => sealerAt(NOW_MS).bid({ ...DRAFT, line }), gavel.Invalid);
+  }
+});
+
+test("a change outranks an earlier one though its machine's clock is slow", async (t) => {
+  const machine = machineAt(t, NOW_MS + HOUR_MS);
+  const earlier = sealerWith(await playing(() => ({ timeMs: NOW_MS })).clock()).withdrawal(DRAFT);
+  machine.wallMs = NOW_MS - HOUR_MS;
+  const later = sealerWith(await playing(() => ({ timeMs: NOW_MS + 1 })).clock()).bid(DRAFT);
+  assert.equal(topOf(earlier, later), later.slot);
+});
+
+test("and one that another sender made in the same millisecond", async (t) => {
+  machineAt(t, NOW_MS);
+  const earlier = sealerAt(NOW_MS).withdrawal(DRAFT);
+  const client = playing((turn) => ({ timeMs: NOW_MS, entries: turn === 2 ? [earlier] : [] }));
+  const sealer = sealerWith(await client.clock());
+  await client.lines(sealer);
+  const later = sealer.bid(DRAFT);
+  assert.equal(topOf(earlier, later), later.slot);
+});
+
+test("a liar cannot move the time either way, and too few validators give none", async (t) => {
+  machineAt(t, 0);
+  for (const lieMs of [-NOW_MS, -HOUR_MS, HOUR_MS]) {
+    const clock = await playing((turn) => ({ timeMs: NOW_MS + (turn === 0 ? lieMs : 0) })).clock();
+    assert.equal(clock.passedMs(), NOW_MS);
+  }
+  await assert.rejects(playing((turn) => (turn < 2 ? { timeMs: NOW_MS } : undefined)).clock(), /3 validators must/);
+});
+
+test("the time runs on by the stopwatch, and is not trusted after a sleep", async (t) => {
+  const machine = machineAt(t, 0);
+  let timeMs = NOW_MS;
+  const client = playing(() => ({ timeMs }));
+  const clock = await client.clock();
+  Object.assign(machine, { wallMs: 5_000, stopwatchMs: 5_000 });
+  assert.equal(clock.passedMs(), NOW_MS + 5_000);
+  machine.wallMs += HOUR_MS;
+  timeMs += HOUR_MS;
+  assert.throws(() => clock.passedMs(), /slept/);
+  await client.clock();
+  assert.equal(clock.passedMs(), timeMs);
+});
+
+test("one holder in a quorum is enough, a liar adds nothing, and no receipt means that nothing is said to stand", async () => {
+  const held = [190n, 50n].map((amountCents, at) => sealerAt(NOW_MS + at).bid({ ...DRAFT, amountCents }));
+  const liar = sealerAt(NOW_MS + 9, "11".repeat(32));
+  const forged = sealerAt(NOW_MS + 9).bid(DRAFT);
+  forged.bytes[300] = ~(forged.bytes[300] ?? 0);
+  const lie = { timeMs: 0, key: liar.key, entries: [liar.bid(DRAFT), forged] };
+  const client = playing((turn) => (turn === 0 ? lie : { timeMs: NOW_MS, entries: turn === 2 ? held : [] }));
+  assert.deepEqual(
+    (await client.lines(sealerWith())).map(({ top, earlier, state }) => [top.line, top.amountCents, earlier.length, state]),
+    [[1, 50n, 1, "unconfirmed"]],
+  );
+});
