@@ -4,7 +4,7 @@ import { request } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { decode } from "../src/client/codec.ts";
-import { type Hex, Validator } from "../src/client/index.ts";
+import { type AuctionInfo, type Hex, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Auctions } from "../src/client/records.ts";
 import { beforeClose } from "./deadline.ts";
@@ -62,7 +62,8 @@ async function bidsFromTheClient(name: string, close: string) {
     rivalBids("solar", 1, 229_999n),
     rivalBids("tidal", 1, 300_000n),
   ]);
-  assert.equal((await market.client.place(market.sealer(today, "tidal").withdrawal(withdrawn))).type, "acknowledged");
+  const withdrawal = market.sealer(today, "tidal", await market.client.clock()).withdrawal(withdrawn);
+  assert.equal((await market.client.place(withdrawal)).type, "acknowledged");
   return best;
 }
 
@@ -167,19 +168,53 @@ test("the board shows nothing of a result that was tampered with", async () => {
   await board.close();
 });
 
-const TRUSTS_ITS_SERVER = { todo: "the page, its keys and its answers all come from the validator that serves it" };
-test("the board does not show a stage that only its own validator claims", TRUSTS_ITS_SERVER, async (t) => {
-  const board = await market.open(market.board());
-  t.after(() => board.close());
+/** A validator's board on which it has changed what it says of every auction. */
+async function lyingBoard(link: string, lie: Partial<AuctionInfo>): Promise<Page> {
+  const board = await market.open(market.board() + link);
   await board.route("**/v1/auctions?from=*", async (route) => {
     const { auctions } = decode(Auctions, await (await route.fetch()).body());
-    const lies = auctions.map((auction) => ({ ...auction, stage: "cancelled" as const, reason: "A lie" }));
+    const lies = auctions.map((auction) => ({ ...auction, ...lie }));
     await route.fulfill({ body: Buffer.from(Auctions.encode({ auctions: lies, next: undefined })) });
   });
-  await board.goto(`${market.board()}#/auctions/${tomorrow}`);
   await board.reload();
-  await row(board, "north").waitFor();
-  assert.doesNotMatch(await board.locator("main").innerText(), /Cancelled/);
+  return board;
+}
+
+test("the board shows no name or close that is not the listing's", async () => {
+  for (const link of ["", `/${tomorrow}`, `/${tomorrow}/lots/0`]) {
+    for (const lie of [{ name: "mirage" }, { closeNs: BigInt(Date.UTC(2099, 5)) * 1_000_000n }]) {
+      const board = await lyingBoard(`#/auctions${link}`, lie);
+      await see(board, "is not its listing's");
+      assert.doesNotMatch(await board.locator("main").innerText(), /mirage|2099/);
+      await board.close();
+    }
+  }
+});
+
+test("a validator's board says that a stage is that validator's word", async () => {
+  const board = await lyingBoard(`#/auctions/${tomorrow}`, { stage: "cancelled", reason: "A lie" });
+  await see(board, "Cancelled");
+  await see(board, "The stage and the time are the word of validator-1 alone.");
+  await board.close();
+});
+
+test("a reader's own board shows bids of every shard, and outlasts a validator", async (t) => {
+  const address = await market.ownBoard();
+  const board = await market.open(`${address}#/auctions/${today}/lots/0`);
+  await see(board, "Sold to hydro for 1,840.50");
+  await row(board, "wind", "Over deposit").waitFor();
+  await see(board, "Your own machine serves this page");
+  const signal = await market.freezer([1]);
+  t.after(() => signal("SIGCONT"));
+  signal("SIGSTOP");
+  await board.goto(`${address}#/auctions/${tomorrow}`);
+  await see(board, "3 of 4 validators reachable");
+  await row(board, "north", "Sealed").waitFor();
+  assert.doesNotMatch(await board.locator("body").innerText(), /this validator|alone/i);
+  await board.screenshot({ path: "/tmp/reads-own.png", fullPage: true }); // SHOT
+  signal("SIGCONT");
+  await see(board, "4 of 4 validators reachable");
+  await board.close();
 });
 
 test("a board whose validator has gone silent says so once, and no longer claims a quorum", async () => {
@@ -233,33 +268,74 @@ test("a dead validator's board does not say what has happened since the close", 
   await board.close();
 });
 
-test("the board tells an affirmation from a withdrawal", async () => {
-  const affirmed = await beforeClose("affirmed", 15, async (name, close) => {
+test("the board tells replaced, withdrawn, revoked and suspended bids apart, and a price sealed again keeps its tie", async () => {
+  const auction = await beforeClose("lines", 25, async (name, close) => {
+    const [robbed, barred] = [`robbed-${name}`, `barred-${name}`];
+    await market.enrol([robbed, barred], "100000");
     const auction = await market.list(name, close, LOTS);
-    const sealer = market.sealer(auction, "wind");
-    const gone = sealer.bid({ lot: 0, amountCents: 200_000n, depositCents: 500_000n });
-    for (const entry of [gone, sealer.withdrawal(gone)]) {
+    const clock = await market.client.clock();
+    const says = async (account: string, line: number, amountCents?: bigint) => {
+      const sealer = market.sealer(auction, account, clock);
+      const entry = amountCents
+        ? sealer.bid({ lot: 0, line, amountCents, depositCents: 500_000n })
+        : sealer.withdrawal({ lot: 0, line });
       assert.equal((await market.client.place(entry)).type, "acknowledged");
-    }
-    await market.bid("solar", auction, "place", "north", "1500");
-    await market.bid("solar", auction, "replace", "north", "1500");
+    };
+    await says("solar", 1, 150_000n);
+    await says("wind", 1, 170_000n);
+    await says("wind", 1, 150_000n);
+    await says("wind", 2, 200_000n);
+    await says("wind", 2);
+    await says("solar", 1, 150_000n);
+    await Promise.all([says(robbed, 1, 400_000n), says(barred, 1, 400_000n)]);
+    const { key } = JSON.parse(await market.gavel("account", "create", `${robbed}-new`, "--json"));
+    await market.gavel("exchange", "change-key", robbed, key, "--revoke");
+    await market.gavel("exchange", "suspend", barred);
     return auction;
   });
-  const board = await market.open(`${market.board()}#/auctions/${affirmed}/lots/0`);
-  await row(board, "solar", "Won").waitFor();
-  assert.match(await row(board, "solar", "–").innerText(), /Affirmation/);
-  assert.match(await row(board, "wind", "–").innerText(), /Withdrawal/);
+  const board = await market.open(`${market.board()}#/auctions/${auction}/lots/0`);
+  await see(board, "Sold to solar for 1,500.00");
+  await see(board, "Its price was first acknowledged at");
+  await row(board, "solar", "1,500.00", "Replaced").waitFor();
+  await row(board, "wind", "1,700.00", "Replaced").waitFor();
+  await row(board, "wind", "2,000.00", "Withdrawn").waitFor();
+  await row(board, "wind", "Withdrawal").waitFor();
+  await row(board, "robbed", "Key revoked").waitFor();
+  await row(board, "barred", "Account suspended").waitFor();
+  assert.doesNotMatch(await board.locator("main").innerText(), /4,000/);
+  await board.screenshot({ path: "/tmp/reads-lot.png", fullPage: true }); // SHOT
   await board.close();
 });
 
-test("the board says why an auction was cancelled, and shows no steps to come", async () => {
+test("a search ignores accents, and is still there on coming back from a lot", async () => {
+  const lots = ["Tromsø", "Malmö", ..."abcdefgh"].map((lot) => `${lot},1000,5000,,`);
+  const board = await market.open(`${market.board()}#/auctions/${await market.list("nordic", "+48h", lots)}`);
+  await board.getByLabel("Search lots").fill("malmo");
+  await row(board, "Malmö").waitFor();
+  await board.getByLabel("Search lots").fill("tromso");
+  await board.getByRole("link", { name: "Tromsø" }).click();
+  await see(board, "Lot Tromsø");
+  await board.goBack();
+  assert.equal(await board.getByLabel("Search lots").inputValue(), "tromso");
+  assert.equal(await row(board, "Sealed").count(), 1);
+  await board.close();
+});
+
+test("the board says why an auction was cancelled, shows no steps to come, and leads to its next listing", async () => {
   const storm = await market.list("storm", "+1h", LOTS);
   await market.gavel("exchange", "cancel", "storm", "--reason", "<b>Gale</b>");
   const board = await market.open(`${market.board()}#/auctions/${storm}`);
   await see(board, "The exchange's reason: “<b>Gale</b>”");
   await row(board, "north", "Never opened").waitFor();
   assert.equal(await board.locator(".steps").count(), 0);
+  const again = await market.list("storm", "+2h", LOTS);
+  await see(board, "It was listed again"); // SHOT
+  await board.screenshot({ path: "/tmp/reads-cancelled.png", fullPage: true }); // SHOT
+  await board.getByRole("link", { name: "It was listed again" }).click();
+  await row(board, "north", "Sealed").waitFor();
+  assert.ok(board.url().endsWith(again));
   await board.close();
+  await market.gavel("exchange", "cancel", again, "--reason", "Done");
 });
 
 test("the desk and the client bid at the first try when the close is far off", async () => {

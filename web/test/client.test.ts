@@ -143,6 +143,37 @@ test("a later close than the listing's is not believed, however many validators 
   await assert.rejects(lied.auction("today"), /a false name or close/);
 });
 
+test("a bare key reads what stands on its lines, and its later word holds against an earlier one that comes last", async () => {
+  await market.enrol(["hydro"], "1000");
+  const [office, standby] = [market.client, market.client];
+  const draft = { lot: 0, line: 1, depositCents: 60_000n };
+  const first = market.sealer(auction, "hydro", await office.clock());
+  const [held, further] = [
+    first.bid({ ...draft, amountCents: 190n }),
+    first.bid({ ...draft, line: 2, amountCents: 7n, depositCents: 9n }),
+  ];
+  assert.equal((await office.place(further)).type, "acknowledged");
+
+  const second = market.sealer(auction, "hydro", await standby.clock());
+  for (const entry of [second.bid({ ...draft, amountCents: 50n }), second.withdrawal({ lot: 0, line: 2 }), held]) {
+    assert.equal((await standby.place(entry)).type, "acknowledged");
+  }
+  const read = async (fundsCents?: bigint) =>
+    (await market.client.lines(market.sealer(auction, "hydro"), fundsCents)).map(({ state, top, earlier }) => [
+      top.line,
+      state,
+      ...[top, ...earlier].map(({ amountCents }) => amountCents),
+    ]);
+  assert.deepEqual(await read(), [
+    [1, "stands", 50n, 190n],
+    [2, "withdrawn", undefined, 7n],
+  ]);
+  assert.equal((await read(59_999n))[0]?.[1], "unfunded");
+  await market.gavel("exchange", "suspend", "hydro");
+  await assert.rejects(read(), /suspended account hydro/);
+  assert.deepEqual(await standby.place(second.withdrawal(draft)), { type: "refused", reason: "account_suspended" });
+});
+
 test("a paused validator and then a killed one cost a running client no bid", async () => {
   const { client } = market;
   for (const validator of [1, 2, 3, 4]) {

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bestFirst, whyItEnded } from "../src/board/explain.ts";
+import { lineLabels } from "../src/board/lines.ts";
 import type { RevealedRow, RowStatus } from "../src/client/index.ts";
 import { stamp } from "../src/ui/format.ts";
 
@@ -34,4 +35,29 @@ test("a bid that lost a tie by coming back is not called the best", () => {
 test("a winner that came back is given the stamp that decided", () => {
   const said = reasons([row("anna", 1, "won"), row("bert", 3, "lost")], 2);
   assert.ok(said.includes(`It was changed, and came back at ${stamp(at(2))}`), said);
+});
+
+/** One account's rows, each given as its slot, its status and the slot that it names. */
+function labels(...rows: [string, RowStatus, string?][]) {
+  const all = rows.map(([slot, status, replaces], second) => ({ ...row("anna", second, status), slot, replaces }));
+  return Object.fromEntries(lineLabels(all));
+}
+
+test("on a line, only a bid under another bid is called replaced", () => {
+  assert.deepEqual(
+    labels(
+      ["a", "withdrawn"],
+      ["b", "withdrawn", "a"],
+      ["c", "void", "b"],
+      ["d", "won", "c"],
+      ["e", "lost"],
+      ["f", "applied"],
+    ),
+    { a: "Replaced" },
+  );
+});
+
+test("in an auction from before lines, an affirmation is not called a withdrawal", () => {
+  assert.deepEqual(labels(["a", "won"], ["b", "withdrawn", "a"], ["c", "applied", "a"]).c, "Affirmation");
+  assert.deepEqual(labels(["a", "withdrawn"], ["b", "applied", "a"]), {});
 });

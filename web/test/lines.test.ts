@@ -192,7 +192,12 @@ test("one holder in a quorum is enough, a liar adds nothing, and no receipt mean
   const lie = { timeMs: 0, key: liar.key, entries: [liar.bid(DRAFT), forged] };
   const client = playing((turn) => (turn === 0 ? lie : { timeMs: NOW_MS, entries: turn === 2 ? held : [] }));
   assert.deepEqual(
-    (await client.lines(sealerWith())).map(({ top, earlier, state }) => [top.line, top.amountCents, earlier.length, state]),
+    (await client.lines(sealerWith())).map(({ top, earlier, state }) => [
+      top.line,
+      top.amountCents,
+      earlier.length,
+      state,
+    ]),
     [[1, 50n, 1, "unconfirmed"]],
   );
 });

@@ -25,14 +25,14 @@ const STORED_MS = 10_000;
 
 export class Market {
   readonly dir = mkdtempSync(join(tmpdir(), "gavel-web-"));
-  /** Script errors, breaches of the content policy, and requests to another host, from every page, and the desks' exceptions. */
+  /** Script errors, breaches of the content policy, and requests to another host, from every page, and the local servers' exceptions. */
   readonly faults: string[] = [];
   private readonly env = {
     ...process.env,
     GAVEL_CLUSTER: join(this.dir, "gavel-cluster/validator-1/cluster.json"),
     GAVEL_EXCHANGE_KEY: join(this.dir, "gavel-cluster/exchange.key"),
   };
-  private readonly desks: { folder: string; child: ChildProcess }[] = [];
+  private readonly servers: { folder: string; child: ChildProcess }[] = [];
   private browser: Promise<Browser> | undefined;
 
   async gavel(...args: string[]): Promise<string> {
@@ -110,26 +110,31 @@ export class Market {
   }
 
   async killDesk(account: string): Promise<void> {
-    const desk = this.desks.findLast(({ folder }) => folder === account);
+    const desk = this.servers.findLast(({ folder }) => folder === account);
     assert.ok(desk);
     desk.child.kill("SIGKILL");
     await once(desk.child, "exit");
   }
 
   /** Starts the account's desk, and returns the address that it prints. */
-  async desk(account: string): Promise<string> {
-    const desk = spawn(GAVEL, ["desk", "--account", account], {
-      cwd: this.dir,
-      env: this.env,
-      stdio: ["ignore", "pipe", "pipe"],
-    });
-    this.desks.push({ folder: account, child: desk });
-    desk.stderr.on("data", (text) => /Exception/.test(text) && this.faults.push(String(text)));
-    assert.ok(desk.stdout);
-    for await (const line of createInterface(desk.stdout)) {
+  desk(account: string): Promise<string> {
+    return this.serve(account, "desk", "--account", account);
+  }
+
+  /** The same for the board that a reader serves itself. */
+  ownBoard(): Promise<string> {
+    return this.serve("", "board");
+  }
+
+  private async serve(folder: string, ...args: string[]): Promise<string> {
+    const child = spawn(GAVEL, args, { cwd: this.dir, env: this.env, stdio: ["ignore", "pipe", "pipe"] });
+    this.servers.push({ folder, child });
+    child.stderr.on("data", (text) => /Exception/.test(text) && this.faults.push(String(text)));
+    assert.ok(child.stdout);
+    for await (const line of createInterface(child.stdout)) {
       return line.slice(line.indexOf("http://"));
     }
-    throw new Error("the desk stopped");
+    throw new Error(`gavel ${args[0]} stopped`);
   }
 
   /** Returns what freezes, wakes or kills these validators' processes. */
@@ -195,7 +200,7 @@ export class Market {
 
   async close(): Promise<void> {
     await (await this.browser)?.close();
-    for (const { child } of this.desks) {
+    for (const { child } of this.servers) {
       child.kill();
     }
     if (existsSync(this.env.GAVEL_CLUSTER)) {

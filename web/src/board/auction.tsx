@@ -1,5 +1,5 @@
 import { useContext } from "preact/hooks";
-import { type AuctionInfo, type Listing, type LotResult, MAX_CENTS } from "../client/index.ts";
+import { type AuctionInfo, Invalid, type Listing, type LotResult, MAX_CENTS } from "../client/index.ts";
 import { count, date, money, number, sum, toMs } from "../ui/format.ts";
 import { Figures, Pill, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
@@ -7,14 +7,15 @@ import { Day, Quorum } from "./day.tsx";
 import { isCutOff } from "./explain.ts";
 import { auctionLink, lotLink } from "./links.ts";
 import { mayHaveResult, OutOfDate, Trouble, useProved } from "./proved.tsx";
-import type { Pulse, Source } from "./source.ts";
+import { listingOf, type Pulse, type Source, termsOf } from "./source.ts";
 
-type Line = Listing["lots"][number] & { position: number; result: LotResult | undefined };
+type Lot = Listing["lots"][number] & { position: number; result: LotResult | undefined };
 
 export interface AuctionProps {
   source: Source;
   pulse: Pulse;
   auction: AuctionInfo;
+  listing: Listing;
 }
 
 const isBidding = ({ stage, closeNs }: AuctionInfo, { clockAheadMs }: Pulse) =>
@@ -22,7 +23,7 @@ const isBidding = ({ stage, closeNs }: AuctionInfo, { clockAheadMs }: Pulse) =>
 
 const orDash = (cents: bigint | undefined) => (cents === undefined ? "–" : money(cents));
 
-const TERMS: Column<Line>[] = [
+const TERMS: Column<Lot>[] = [
   { heading: "Deposit", numeric: true, cell: (lot) => orDash(lot.deposit) },
   { heading: "Lowest price", numeric: true, minor: true, cell: (lot) => orDash(lot.lowest || undefined) },
   {
@@ -33,13 +34,13 @@ const TERMS: Column<Line>[] = [
   },
 ];
 
-const bidsAre = (state: string): Column<Line> => ({
+const bidsAre = (state: string): Column<Lot> => ({
   heading: "Bids",
   numeric: true,
   cell: () => <Pill tone="plain">{state}</Pill>,
 });
 
-const RESULTS: Column<Line>[] = [
+const RESULTS: Column<Lot>[] = [
   { heading: "Winner", wraps: true, cell: ({ result }) => result?.winner?.account ?? <Pill tone="plain">Unsold</Pill> },
   { heading: "Price", numeric: true, cell: ({ result }) => orDash(result?.winner?.amount) },
   { heading: "Reserve", numeric: true, minor: true, cell: ({ result }) => orDash(result?.reserve) },
@@ -62,11 +63,10 @@ function Totals({ results, quorum }: { results: LotResult[]; quorum: number }) {
   );
 }
 
-export function AuctionPage({ source: { cluster, validator }, pulse, auction }: AuctionProps) {
-  const listing = useProved(auction.id, true, () => validator.listing(auction.id));
+export function AuctionPage({ source: { cluster, validator }, pulse, auction, listing }: AuctionProps) {
   const results = useProved(auction.id, mayHaveResult(auction), (waitMs) => validator.result(auction.id, waitMs));
-  const lines = listing.value?.lots.map((lot, position) => ({ ...lot, position, result: results.value?.[position] }));
-  const name: Column<Line> = {
+  const lots = listing.lots.map((lot, position) => ({ ...lot, position, result: results.value?.[position] }));
+  const name: Column<Lot> = {
     heading: "Lot",
     wraps: true,
     cell: (lot) => <a href={lotLink(auction.id, lot.position)}>{lot.name}</a>,
@@ -78,13 +78,14 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction }: 
   return (
     <>
       <h1>Auction {auction.name}</h1>
-      <Trouble error={listing.error ?? results.error} />
+      <Trouble error={results.error} />
       <Day cluster={cluster} pulse={pulse} auction={auction} hasResult={results.value !== undefined} />
       {results.value && <Totals results={results.value} quorum={cluster.quorum} />}
-      {lines && !awaited && (
+      {!awaited && (
         <Table
           title={results.value ? "Results" : "Lots"}
-          rows={lines}
+          keptAs={auction.id}
+          rows={lots}
           columns={[
             name,
             ...(results.value
@@ -112,27 +113,36 @@ function stageOf(auction: AuctionInfo, pulse: Pulse, outOfDate: boolean): [strin
   return isBidding(auction, pulse) ? ["Bidding", "good"] : ["Still sealed", "wait"];
 }
 
-export function AuctionsPage({ source, pulse }: Omit<AuctionProps, "auction">) {
+export function AuctionsPage({ source, pulse }: Pick<AuctionProps, "source" | "pulse">) {
+  // Years of listings are too much to fetch, so an ended auction is checked only when it is shown by itself.
+  const unsettled = (pulse.auctions ?? []).filter(({ stage }) => stage !== "settled" && stage !== "cancelled");
+  const checked = useProved(unsettled.map(termsOf).join(), true, () =>
+    Promise.all(unsettled.map((auction) => listingOf(source, auction))),
+  );
   const outOfDate = useContext(OutOfDate) || isCutOff(source.cluster, pulse);
   return (
     <>
       <h1>Auctions</h1>
       <Quorum cluster={source.cluster} pulse={pulse} />
-      <Table
-        title="Latest first"
-        rows={(pulse.auctions ?? []).toSorted((a, b) => Number(b.closeNs - a.closeNs))}
-        columns={[
-          { heading: "Auction", wraps: true, cell: ({ id, name }) => <a href={auctionLink(id)}>{name}</a> },
-          {
-            heading: "Stage",
-            cell: (auction) => <StatusPill of={stageOf(auction, pulse, outOfDate)} />,
-          },
-          { heading: "Close", minor: true, cell: ({ closeNs }) => date(closeNs) },
-          { heading: "Lots", numeric: true, cell: ({ lots }) => number(lots) },
-        ]}
-        search={{ label: "Search auctions", text: ({ name, stage }) => `${name} ${stage}` }}
-        empty={pulse.auctions ? "No auction is listed yet." : "This validator is still catching up with the others."}
-      />
+      <Trouble error={checked.error} />
+      {!(checked.error instanceof Invalid) && (
+        <Table
+          keptAs="auctions"
+          title="Latest first"
+          rows={(pulse.auctions ?? []).toSorted((a, b) => Number(b.closeNs - a.closeNs))}
+          columns={[
+            { heading: "Auction", wraps: true, cell: ({ id, name }) => <a href={auctionLink(id)}>{name}</a> },
+            {
+              heading: "Stage",
+              cell: (auction) => <StatusPill of={stageOf(auction, pulse, outOfDate)} />,
+            },
+            { heading: "Close", minor: true, cell: ({ closeNs }) => date(closeNs) },
+            { heading: "Lots", numeric: true, cell: ({ lots }) => number(lots) },
+          ]}
+          search={{ label: "Search auctions", text: ({ name, stage }) => `${name} ${stage}` }}
+          empty={pulse.auctions ? "No auction is listed yet." : "The auctions cannot be read yet."}
+        />
+      )}
     </>
   );
 }

@@ -5,8 +5,9 @@ import { date, span, toMs } from "../ui/format.ts";
 import { useClockMs } from "../ui/hooks.ts";
 import { Pill } from "../ui/parts.tsx";
 import { isCutOff, shortOfQuorum, silent, whatIsMissing } from "./explain.ts";
+import { auctionLink } from "./links.ts";
 import { OutOfDate } from "./proved.tsx";
-import type { Pulse } from "./source.ts";
+import { type Pulse, serverOf } from "./source.ts";
 
 const STEPS = ["Bidding", "Closing", "Opening", "Results"];
 
@@ -38,9 +39,10 @@ function stageOf({ cluster, pulse, auction, hasResult }: Props, leftMs: number, 
       : { step: undefined, headline: "Past the close", detail: "This page cannot tell what has happened since." };
   }
   if (bidding) {
-    const outage = shortOfQuorum(cluster, pulse)
-      ? " Without a quorum this validator can give no receipt, and may have missed a cancellation. The close does not move."
-      : "";
+    const risk = serverOf(cluster, pulse)
+      ? "this validator can give no receipt, and may have missed a cancellation"
+      : "no bid gets a receipt, and this page may have missed a cancellation";
+    const outage = shortOfQuorum(cluster, pulse) ? ` Without a quorum ${risk}. The close does not move.` : "";
     return { step: 0, headline: span(leftMs), detail: `until the close. Every bid and reserve is sealed.${outage}` };
   }
   const detail = whatIsMissing(cluster, auction, pulse);
@@ -50,8 +52,16 @@ function stageOf({ cluster, pulse, auction, hasResult }: Props, leftMs: number, 
   return { step: auction.stage === "open" ? 1 : 2, headline: "Still sealed", detail };
 }
 
+/** A name is listed once at a time, so the auctions of one name come in the order of their listings. */
+function nextListing({ id, name }: AuctionInfo, { auctions = [] }: Pulse): AuctionInfo | undefined {
+  const namesakes = auctions.filter((auction) => auction.name === name);
+  return namesakes[namesakes.findIndex((auction) => auction.id === id) + 1];
+}
+
 function Stage(props: Props) {
-  const { auction, pulse } = props;
+  const { cluster, auction, pulse, hasResult } = props;
+  const server = serverOf(cluster, pulse);
+  const again = auction.stage === "cancelled" ? nextListing(auction, pulse) : undefined;
   const leftMs = toMs(auction.closeNs) - useClockMs(pulse.clockAheadMs);
   const { step, headline, detail } = stageOf(props, leftMs, useContext(OutOfDate));
   return (
@@ -64,6 +74,11 @@ function Stage(props: Props) {
           {detail}
         </p>
       </div>
+      {again && (
+        <p>
+          <a href={auctionLink(again.id)}>It was listed again, to close on {date(again.closeNs)}.</a>
+        </p>
+      )}
       {step !== undefined && (
         <ol class="steps">
           {STEPS.map((name, at) => (
@@ -75,6 +90,7 @@ function Stage(props: Props) {
       )}
       <p class="muted">
         {auction.stage === "cancelled" ? "It was to close" : "Close"}: {date(auction.closeNs)}
+        {server && !hasResult && `. The stage and the time are the word of ${server} alone.`}
       </p>
     </section>
   );
@@ -88,7 +104,7 @@ export function Quorum({ cluster, pulse }: { cluster: Cluster; pulse: Pulse }) {
           <h2>Validators</h2>
           <Pill tone="wait">Unknown</Pill>
         </div>
-        <p class="muted">Only this validator tells the page who is reachable.</p>
+        <p class="muted">The page cannot tell who is reachable until it gets answers again.</p>
       </section>
     );
   }
@@ -124,7 +140,7 @@ export function Quorum({ cluster, pulse }: { cluster: Cluster; pulse: Pulse }) {
         Storing or opening a bid takes {cluster.quorum}.
         {cluster.shards > 1 && ` This is shard ${shard}, the weakest of ${cluster.shards}.`}
         {missing.length > 0 && ` Not heard: ${missing.join(", ")}.`}
-        {unseen.length > 0 && ` This validator has no word from shard ${unseen.join(", ")}.`}
+        {unseen.length > 0 && ` There is no word from shard ${unseen.join(", ")}.`}
       </p>
     </section>
   );

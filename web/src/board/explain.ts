@@ -2,7 +2,8 @@
 import type { AuctionInfo, Cluster, LotResult, Rank, RevealedRow, RowStatus, Status } from "../client/index.ts";
 import { compareRanks } from "../client/verify.ts";
 import { count, money, stamp } from "../ui/format.ts";
-import type { Pulse } from "./source.ts";
+import { tieRanks } from "./lines.ts";
+import { type Pulse, serverOf } from "./source.ts";
 
 type Valid = RevealedRow & { amount: bigint };
 
@@ -12,6 +13,8 @@ const EXCLUSIONS: [RowStatus, string][] = [
   ["bad_signature", "no account that may bid signed it"],
   ["unopenable", "the sealed amount was malformed"],
   ["withdrawn", "withdrawn or replaced by the bidder"],
+  ["revoked", "the exchange revoked the key before the close"],
+  ["suspended", "the exchange suspended the account before the close"],
 ];
 
 export const isValid = (row: RevealedRow): row is Valid => row.status === "won" || row.status === "lost";
@@ -26,25 +29,17 @@ export function bestFirst(rows: RevealedRow[]): RevealedRow[] {
   );
 }
 
-/** The slots of the `applied` rows that are no withdrawals: each left a form of its bid standing. */
-export function affirmations(rows: RevealedRow[]): Set<string> {
-  const funded = rows.filter((row) => row.standing === "funded");
-  const standing = new Set(
-    funded.flatMap(({ account, slot, replaces }) => [`${account} ${slot}`, `${account} ${replaces}`]),
-  );
-  const affirms = (row: RevealedRow) => row.status === "applied" && standing.has(`${row.account} ${row.replaces}`);
-  return new Set(rows.filter(affirms).map(({ slot }) => slot));
-}
-
-/** `since` is the winner's rank in the tie. A row keeps its first rank, also if its bid was changed and came back. */
-function order(best: Valid, since: Rank, second: Valid): string {
-  const [own, other] = [stamp(since.stampNs), stamp(second.rank.stampNs)];
-  const cameBack = compareRanks(best.rank, since) !== 0;
-  const began = cameBack ? `It was changed, and came back at ${own}` : `It was acknowledged at ${own}`;
-  if (compareRanks(second.rank, since) < 0) {
+/** `since` is the winner's rank in the tie, and `rival` the next bid's. */
+function order(best: Valid, since: Rank, second: Valid, rival: Rank): string {
+  const [own, other] = [stamp(since.stampNs), stamp(rival.stampNs)];
+  // Before version 4 a row kept its first rank, also if its bid was changed and came back.
+  const cameBack = compareRanks(best.rank, since) < 0;
+  const acknowledged = compareRanks(best.rank, since) > 0 ? "Its price was first acknowledged" : "It was acknowledged";
+  const began = cameBack ? `It was changed, and came back at ${own}` : `${acknowledged} at ${own}`;
+  if (compareRanks(rival, since) < 0) {
     return `${began}. After ${other}, ${second.account}'s was changed, and ranks from when it came back, which was later`;
   }
-  if (since.stampNs === second.rank.stampNs) {
+  if (since.stampNs === rival.stampNs) {
     return `Both it and ${second.account}'s have the stamp ${own}, and it is first by shard, lane, batch and position`;
   }
   return cameBack
@@ -52,7 +47,10 @@ function order(best: Valid, since: Rank, second: Valid): string {
     : `${began}, and ${second.account}'s at ${other}`;
 }
 
-function outcome({ reserve, winner }: LotResult, [best, ...rest]: Valid[]): string[] {
+function outcome({ reserve, winner }: LotResult, rows: RevealedRow[]): string[] {
+  const tieRank = tieRanks(rows);
+  const byTie = rows.filter(isValid).sort((a, b) => compareRanks(tieRank(a), tieRank(b)));
+  const [best, ...rest] = bestFirst(byTie).filter(isValid);
   if (reserve === undefined) {
     return ["The reserve could not be opened, so the lot cannot be sold."];
   }
@@ -74,7 +72,7 @@ function outcome({ reserve, winner }: LotResult, [best, ...rest]: Valid[]): stri
     return [won, `The next was ${second.account}'s ${money(second.amount)}.`];
   }
   const rule = `It tied with ${count(tied, "other bid")}, and a tie goes to the earliest acknowledgment.`;
-  return [won, `${rule} ${order(best, winner?.rank ?? best.rank, second)}.`];
+  return [won, `${rule} ${order(best, winner?.rank ?? best.rank, second, tieRank(second))}.`];
 }
 
 /** `rows` is the lot's revealed set, in rank order. */
@@ -88,7 +86,7 @@ export function whyItEnded(result: LotResult, rows: RevealedRow[]): string[] {
       higher > 0 ? ` Among them, ${count(higher, "bid")} exceeded the ${winner ? "price" : "reserve"}.` : "";
     return out.length > 0 ? [`${count(out.length, "bid")} did not count: ${why}.${remark}`] : [];
   });
-  return [...outcome(result, bestFirst(rows).filter(isValid)), ...exclusions];
+  return [...outcome(result, rows), ...exclusions];
 }
 
 /** The names of the validators that are not among `voting`. */
@@ -106,19 +104,20 @@ export const isCutOff = (cluster: Cluster, { shards }: Pulse) => shards[0].votin
 /** What an auction that is past its close, and has no result, is waiting for. */
 export function whatIsMissing(cluster: Cluster, auction: AuctionInfo, pulse: Pulse): string {
   const short = shortOfQuorum(cluster, pulse);
+  const viewer = serverOf(cluster, pulse) ? "validator" : "machine";
   if (short) {
     const where = cluster.shards > 1 ? ` in shard ${short.shard}` : "";
     return (
-      `Opening takes ${cluster.quorum} validators, and this one hears ${short.voting.length}${where}. ` +
+      `Opening takes ${cluster.quorum} validators, and this ${viewer} hears ${short.voting.length}${where}. ` +
       `It needs ${cluster.quorum - short.voting.length} more of: ${silent(cluster, short.voting).join(", ")}. ` +
-      "If they are down, no bid can be read, and deposits stay held. If only this one is cut off, see another's board."
+      `If they are down, no bid can be read, and deposits stay held. If only this ${viewer} is cut off, see another's board.`
     );
   }
   if (auction.stage === "open") {
     const ahead = pulse.auctions?.find(({ stage }) => stage === "closed" || stage === "unlocked");
     return ahead
       ? `Auctions open one at a time, and ${ahead.name} is still being opened.`
-      : `This validator has yet to see the close recorded, which takes ${cluster.quorum} and fixes the set of bids.`;
+      : `This ${viewer} has yet to see the close recorded, which takes ${cluster.quorum} and fixes the set of bids.`;
   }
   return auction.stage === "closed"
     ? `The close is recorded. ${cluster.quorum} validators' shares of every bid are being gathered.`

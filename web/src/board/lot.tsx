@@ -5,7 +5,8 @@ import { Notice, Pill, ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx
 import { type Column, Table } from "../ui/table.tsx";
 import type { AuctionProps } from "./auction.tsx";
 import { Day } from "./day.tsx";
-import { affirmations, bestFirst, whyItEnded } from "./explain.ts";
+import { bestFirst, whyItEnded } from "./explain.ts";
+import { lineLabels } from "./lines.ts";
 import { auctionLink } from "./links.ts";
 import { Plot } from "./plot.tsx";
 import { mayHaveResult, Trouble, useProved } from "./proved.tsx";
@@ -13,35 +14,36 @@ import type { Source } from "./source.ts";
 
 const SLOT_DIGITS = 12;
 
-type Line = RevealedRow & { outcome: [string, Tone] };
+type Shown = RevealedRow & { outcome: [string, Tone] };
 
-const AFFIRMATION: Line["outcome"] = ["Affirmation", "plain"];
+const slotCell = (slot: string) => <code title={slot}>{slot.slice(0, SLOT_DIGITS)}</code>;
 
-const COLUMNS: Column<Line>[] = [
+const COLUMNS: Column<Shown>[] = [
   { heading: "Account", wraps: true, cell: (row) => row.account || "–" },
   { heading: "Amount", numeric: true, cell: (row) => (row.amount === undefined ? "–" : money(row.amount)) },
   { heading: "Deposit", numeric: true, minor: true, cell: (row) => money(row.deposit) },
   { heading: "Outcome", cell: (row) => <StatusPill of={row.outcome} /> },
   { heading: "Acknowledged", minor: true, cell: (row) => stamp(row.rank.stampNs) },
-  { heading: "Slot", minor: true, cell: (row) => <code title={row.slot}>{row.slot.slice(0, SLOT_DIGITS)}</code> },
+  { heading: "Slot", minor: true, cell: (row) => slotCell(row.slot) },
+  { heading: "Overrides", minor: true, cell: (row) => (row.replaces ? slotCell(row.replaces) : "–") },
 ];
 
 function Revealed({ result, rows }: { result: LotResult; rows: RevealedRow[] }) {
-  const affirming = affirmations(rows);
-  const lines = bestFirst(rows).map((row) => ({
-    ...row,
-    outcome: affirming.has(row.slot) ? AFFIRMATION : ROW_STATUS[row.status],
-  }));
+  const labels = lineLabels(rows);
+  const shown = bestFirst(rows).map((row): Shown => {
+    const [label, tone] = ROW_STATUS[row.status];
+    return { ...row, outcome: [labels.get(row.slot) ?? label, tone] };
+  });
   return (
     <>
       <Plot rows={rows} reserve={result.reserve} />
       <Table
         title="Revealed set"
-        rows={lines}
+        rows={shown}
         columns={COLUMNS}
         search={{
           label: "Search accounts and slots",
-          text: (row) => `${row.account} ${row.slot} ${row.outcome[0]}`,
+          text: (row) => `${row.account} ${row.slot} ${row.replaces ?? ""} ${row.outcome[0]}`,
         }}
         empty="Nobody bid on this lot."
       />
@@ -76,24 +78,23 @@ function Outcome({ source: { cluster, validator }, lot }: { source: Source; lot:
   );
 }
 
-export function LotPage({ source, pulse, auction, lot }: AuctionProps & { lot: number }) {
+export function LotPage({ source, pulse, auction, listing, lot }: AuctionProps & { lot: number }) {
   const { cluster, validator } = source;
   const exists = lot < auction.lots;
   const proved = useProved(`${auction.id} ${lot}`, exists && mayHaveResult(auction), (waitMs) =>
     validator.lot(auction.id, lot, waitMs),
   );
   const sealed = auction.stage !== "settled" && !proved.value;
-  const listing = useProved(auction.id, sealed, () => validator.listing(auction.id));
   return (
     <>
       <div>
         <a href={auctionLink(auction.id)}>← Auction {auction.name}</a>
       </div>
-      <h1>{exists ? <>Lot {proved.value?.result.lot ?? listing.value?.lots[lot]?.name}</> : "No such lot"}</h1>
+      <h1>{exists ? <>Lot {listing.lots[lot]?.name}</> : "No such lot"}</h1>
       {!exists && (
         <Notice tone="wait">This auction has {count(auction.lots, "lot")}, and the link names another.</Notice>
       )}
-      <Trouble error={proved.error ?? listing.error} />
+      <Trouble error={proved.error} />
       {proved.value && <Outcome source={source} lot={proved.value} />}
       {sealed && <Day cluster={cluster} pulse={pulse} auction={auction} hasResult={false} />}
     </>

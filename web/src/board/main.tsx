@@ -1,14 +1,15 @@
 import "./board.css";
 import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import type { AuctionInfo } from "../client/index.ts";
+import type { AuctionInfo, Cluster } from "../client/index.ts";
+import { message } from "../ui/format.ts";
 import { usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
-import { AuctionPage, AuctionsPage } from "./auction.tsx";
+import { AuctionPage, type AuctionProps, AuctionsPage } from "./auction.tsx";
 import { ALL_AUCTIONS, auctionLink, parseLink } from "./links.ts";
 import { LotPage } from "./lot.tsx";
-import { OutOfDate, Trouble, useProved } from "./proved.tsx";
-import { openSource, type Pulse, pulseOf, type Source } from "./source.ts";
+import { IsOwn, OutOfDate, Trouble, useProved } from "./proved.tsx";
+import { listingOf, openSource, type Pulse, pulseOf, type Source, serverOf, termsOf } from "./source.ts";
 
 const PULSE_MS = 2_000;
 
@@ -34,13 +35,44 @@ function Page({ source, pulse, link }: { source: Source; pulse: Pulse; link: str
   if (!auction) {
     return (
       <>
-        {wanted && pulse.auctions && <Notice tone="wait">This validator lists no such auction.</Notice>}
+        {wanted && pulse.auctions && (
+          <Notice tone="wait">
+            {serverOf(source.cluster, pulse) ? "This validator lists no such auction." : "No such auction is listed."}
+          </Notice>
+        )}
         <AuctionsPage source={source} pulse={pulse} />
       </>
     );
   }
-  const props = { source, pulse, auction };
+  return <Listed source={source} pulse={pulse} auction={auction} lot={lot} />;
+}
+
+/** Shows nothing of an auction until its name and close have proved to be those of the listing that its id hashes. */
+function Listed({ lot, ...claimed }: Omit<AuctionProps, "listing"> & { lot: number | undefined }) {
+  const { source, auction } = claimed;
+  const { value: listing, error } = useProved(termsOf(auction), true, () => listingOf(source, auction));
+  if (!listing) {
+    return <Trouble error={error} />;
+  }
+  const props = { ...claimed, listing };
   return lot === undefined ? <AuctionPage key={auction.id} {...props} /> : <LotPage {...props} lot={lot} />;
+}
+
+function Trust({ cluster, server }: { cluster: Cluster; server: string | undefined }) {
+  return server ? (
+    <p>
+      This page checks an auction's name, close and lots against its id, and its result and bids against the validators'
+      signatures. It takes the word of {server} for which auctions there are, their stages, the time and who is
+      reachable. That validator also served the page and the keys that it checks with. For a board that trusts no single
+      validator, run <code>gavel board</code> on your own machine.
+    </p>
+  ) : (
+    <p>
+      Your own machine serves this page. Listings, results and bids are checked against your cluster file. Which
+      auctions there are, their stages and the time are the word of at least {cluster.overlap} validators, which is more
+      than may lie.
+    </p>
+  );
 }
 
 function Board({ source }: { source: Source }) {
@@ -61,7 +93,10 @@ function Board({ source }: { source: Source }) {
     addEventListener("hashchange", follow);
     return () => removeEventListener("hashchange", follow);
   }, []);
-  const server = pulse && cluster.members[pulse.shards[0].validator - 1]?.name;
+  const server = pulse && serverOf(cluster, pulse);
+
+  // Until the first pulse says so, the address does: validators serve only HTTPS.
+  const isOwn = pulse ? server === undefined : location.protocol === "http:";
   return (
     <>
       <header>
@@ -75,20 +110,18 @@ function Board({ source }: { source: Source }) {
       <main ref={main} tabIndex={-1}>
         {error !== undefined && (
           <Notice tone="wait">
-            This validator is not answering, so the page may be out of date. Any other has a board too.
+            {isOwn
+              ? `The page may be out of date: ${message(error)}.`
+              : "This validator is not answering, so the page may be out of date. Any other has a board too."}
           </Notice>
         )}
         <OutOfDate.Provider value={error !== undefined}>
-          {pulse && <Page source={source} pulse={pulse} link={link} />}
+          <IsOwn.Provider value={isOwn}>{pulse && <Page source={source} pulse={pulse} link={link} />}</IsOwn.Provider>
         </OutOfDate.Provider>
       </main>
       {pulse && (
         <footer class="stack">
-          <p>
-            This page checks listings, results and bids against the validators' signatures. But {server} served the page
-            and the keys that it checks with, and each auction's name, close and stage, the clock and who is reachable
-            are its word. Only an offline audit (<code>gavel audit</code>) is independent of it.
-          </p>
+          <Trust cluster={cluster} server={server} />
           <p>
             Cluster <code>{cluster.id}</code>
           </p>

@@ -24,16 +24,23 @@ export const mayHaveResult = (auction: AuctionInfo) => auction.stage !== "cancel
 /** Whether the pulse has stopped. The page says so once, at its top, and what the validator last said is old. */
 export const OutOfDate = createContext(false);
 
+/** Whether `gavel board` serves the page, so that it rests on no single validator. */
+export const IsOwn = createContext(false);
+
 export function Trouble({ error }: { error: unknown }) {
   const outOfDate = useContext(OutOfDate);
+  const isOwn = useContext(IsOwn);
   if (error instanceof Invalid) {
     return (
       <Notice tone="bad">
-        This validator's answer does not verify, and is not shown: {error.message}. Use another validator's board.
+        {isOwn ? "The validators'" : "This validator's"} answer does not verify, and is not shown: {error.message}.{" "}
+        {isOwn ? "Tell the exchange." : "Use another validator's board."}
       </Notice>
     );
   }
   return error && !outOfDate ? (
-    <Notice tone="wait">This validator is not answering ({message(error)}). Trying again.</Notice>
+    <Notice tone="wait">
+      {isOwn ? "The validators are" : "This validator is"} not answering ({message(error)}). Trying again.
+    </Notice>
   ) : null;
 }

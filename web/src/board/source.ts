@@ -1,7 +1,12 @@
-/** The validator that served the page, which is the only one that the board asks. */
+/**
+ * The server of the page, which is the only one that the board asks. It is a validator, or else `gavel board` on the
+ * reader's machine, which answers in the same way with the word of 2q - n validators.
+ */
 import {
   type AuctionInfo,
   Cluster,
+  Invalid,
+  type Listing,
   type Status,
   TIMEOUT_MS,
   type Transport,
@@ -15,7 +20,7 @@ export interface Source {
   validator: Validator;
 }
 
-/** The validator's word on the present. */
+/** The server's word on the present. */
 export interface Pulse {
   /** One for each shard, and nothing where its process does not answer. */
   shards: [Status, ...(Status | undefined)[]];
@@ -44,6 +49,22 @@ export async function openSource(): Promise<Source> {
   const cluster = new Cluster(await reply.text());
   return { cluster, validator: new Validator(cluster, sameOrigin) };
 }
+
+/** The validator that serves the page, if one does. */
+export const serverOf = (cluster: Cluster, { shards }: Pulse): string | undefined =>
+  cluster.members[shards[0].validator - 1]?.name;
+
+/** The listing that the auction's id hashes. It throws if the server has given the auction other terms than those. */
+export async function listingOf({ validator }: Source, auction: AuctionInfo): Promise<Listing> {
+  const listing = await validator.listing(auction.id);
+  if (listing.name !== auction.name || listing.closeNs !== auction.closeNs || listing.lots.length !== auction.lots) {
+    throw new Invalid(`the name, close or size that it gives auction ${auction.id} is not its listing's`);
+  }
+  return listing;
+}
+
+/** All that `listingOf` checks. */
+export const termsOf = ({ id, name, closeNs, lots }: AuctionInfo) => `${id} ${closeNs} ${lots} ${name}`;
 
 /** Returns what takes a pulse. It asks for the auctions only when the log has grown. */
 export function pulseOf({ cluster, validator }: Source): () => Promise<Pulse> {

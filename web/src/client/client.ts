@@ -1,12 +1,12 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
-import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
-import { Rota } from "./rota.ts";
-import { Clock, sampleOf } from "./clock.ts";
 import { type Entry, type Header, headerOf } from "./entry.ts";
 import { type LineValue, lineValues } from "./lines.ts";
+import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
+import { Rota } from "./rota.ts";
 import type { Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";

@@ -1,14 +1,25 @@
 import type { Cluster } from "./cluster.ts";
+import type { Entry } from "./entry.ts";
 import type { Reason } from "./records.ts";
 import type { Rota } from "./rota.ts";
-import type { Entry } from "./entry.ts";
 import { untaken } from "./sealer.ts";
 import { type Fate, Unsent, type Validator } from "./validator.ts";
 
 const UNKNOWN: Fate = { type: "unknown" };
 const ABOUT_VALIDATOR: Reason[] = ["busy", "no_quorum", "not_ready"];
 /** After these the entry can never count, whoever has a copy. The other reasons can pass, as when the account is credited. */
-const FINAL: Reason[] = ["unknown_lot", "wrong_shard", "bad_signature", "bad_proof", "closed", "cancelled", "outdated_entry", "old_auction", "key_revoked", "account_suspended"];
+const FINAL: Reason[] = [
+  "unknown_lot",
+  "wrong_shard",
+  "bad_signature",
+  "bad_proof",
+  "closed",
+  "cancelled",
+  "outdated_entry",
+  "old_auction",
+  "key_revoked",
+  "account_suspended",
+];
 
 /** One entry on its way. */
 export class Parcel {

@@ -1,9 +1,9 @@
 export { Client, type OwnEntry, type OwnLine } from "./client.ts";
 export type { Clock } from "./clock.ts";
-export { type Entry, type Header, headerOf, type Line } from "./entry.ts";
-export { type LineValue, lineValues, type Word } from "./lines.ts";
 export { Cluster, type Member } from "./cluster.ts";
 export { decode, type Hex, Invalid, MAX_CENTS } from "./codec.ts";
+export { type Entry, type Header, headerOf, type Line } from "./entry.ts";
+export { type LineValue, lineValues, type Word } from "./lines.ts";
 export * from "./records.ts";
 export { type Draft, type Place, readSeed, revisionAt, Sealer } from "./sealer.ts";
 export { type Fate, TIMEOUT_MS, type Transport, Unsent, Validator, WIRE_TYPE } from "./validator.ts";

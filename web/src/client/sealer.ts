@@ -4,8 +4,18 @@ import type { Clock } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
 import { check, decode, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
 import type { Entry, Line } from "./entry.ts";
-import { BODY_AT, datedHeader, headerOf, PROOF_AT, plainHeader, SALT_AT, SIGNATURE_AT, U_AT } from "./entry.ts";
-import { signedPart, slotOf } from "./entry.ts";
+import {
+  BODY_AT,
+  datedHeader,
+  headerOf,
+  PROOF_AT,
+  plainHeader,
+  SALT_AT,
+  SIGNATURE_AT,
+  signedPart,
+  slotOf,
+  U_AT,
+} from "./entry.ts";
 import { Envelopes, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";

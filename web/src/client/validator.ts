@@ -1,9 +1,19 @@
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import type { Cluster } from "./cluster.ts";
 import { type Codec, check, decode, type Hex } from "./codec.ts";
-import type { LotResult, ProvedPage, Rank, Reason, Receipt } from "./records.ts";
-import { Answers, AuctionInfo, Auctions, CertifiedResult, Listing, OwnEntries, Pages, ProvedLot, Status } from "./records.ts";
 import type { Entry } from "./entry.ts";
+import type { LotResult, ProvedPage, Rank, Reason, Receipt } from "./records.ts";
+import {
+  Answers,
+  AuctionInfo,
+  Auctions,
+  CertifiedResult,
+  Listing,
+  OwnEntries,
+  Pages,
+  ProvedLot,
+  Status,
+} from "./records.ts";
 import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";

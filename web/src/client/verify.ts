@@ -1,10 +1,10 @@
 /** Each function returns what a proof shows, or throws `Invalid`. */
 import type { Cluster } from "./cluster.ts";
 import { check, decode, type Hex, long } from "./codec.ts";
+import type { Entry } from "./entry.ts";
 import { hash, leadsTo, merkleRoot } from "./hash.ts";
 import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt, Row } from "./records.ts";
 import { BatchHeader, LotResult, Page, Summary } from "./records.ts";
-import type { Entry } from "./entry.ts";
 
 const AMOUNT_BYTES = 8;
 

@@ -38,6 +38,8 @@ export const ROW_STATUS: Record<RowStatus, [label: string, tone: Tone]> = {
   over_deposit: ["Over deposit", "wait"],
   bad_signature: ["Bad signature", "wait"],
   unopenable: ["Unopenable", "wait"],
+  revoked: ["Key revoked", "wait"],
+  suspended: ["Account suspended", "wait"],
 };
 
 export function StatusPill({ of: [label, tone] }: { of: [string, Tone] }) {

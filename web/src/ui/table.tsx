@@ -16,23 +16,49 @@ export interface Column<T> {
   wraps?: boolean;
 }
 
+interface View {
+  query: string;
+  wantedPage: number;
+}
+
 interface Props<T> {
   title: string;
   rows: T[];
   columns: Column<T>[];
   search: { label: string; text(row: T): string };
   empty?: string;
+  /** A table with this name finds its search and its page as it left them, until the page is reloaded. */
+  keptAs?: string;
 }
+
+const kept = new Map<string | undefined, View>();
+
+/** Letters that have no accent to drop, as people type them on a keyboard that lacks them. */
+const PLAIN: Record<string, string> = { ø: "o", æ: "ae", œ: "oe", ß: "ss", ł: "l", đ: "d", ð: "d", þ: "th", ı: "i" };
+
+/** So that "tromso" finds "Tromsø". */
+const searchable = (text: string) =>
+  text
+    .toLowerCase()
+    .normalize("NFD")
+    .replace(/\p{M}/gu, "")
+    .replace(/\P{ASCII}/gu, (letter) => PLAIN[letter] ?? letter);
 
 const classOf = <T,>(column: Column<T>) =>
   (["numeric", "minor", "wraps"] as const).filter((name) => column[name]).join(" ");
 
 /** A table that searches all of its rows, and shows a page of them. */
-export function Table<T>({ title, rows, columns, search, empty = "There are none." }: Props<T>) {
-  const [query, setQuery] = useState("");
-  const [wantedPage, setPage] = useState(0);
-  const words = query.toLowerCase().split(/\s+/).filter(Boolean);
-  const found = rows.filter((row) => words.every((word) => search.text(row).toLowerCase().includes(word)));
+export function Table<T>({ title, rows, columns, search, empty = "There are none.", keptAs }: Props<T>) {
+  const [{ query, wantedPage }, setView] = useState<View>(kept.get(keptAs) ?? { query: "", wantedPage: 0 });
+  const show = (view: View) => {
+    setView(view);
+    if (keptAs !== undefined) {
+      kept.set(keptAs, view);
+    }
+  };
+  const setPage = (page: number) => show({ query, wantedPage: page });
+  const words = searchable(query).split(/\s+/).filter(Boolean);
+  const found = rows.filter((row) => words.every((word) => searchable(search.text(row)).includes(word)));
   const lastPage = Math.max(0, Math.ceil(found.length / PAGE_ROWS) - 1);
   const page = Math.min(wantedPage, lastPage);
   const shown = found.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS);
@@ -46,10 +72,7 @@ export function Table<T>({ title, rows, columns, search, empty = "There are none
             aria-label={search.label}
             placeholder={search.label}
             value={query}
-            onInput={(event) => {
-              setQuery(event.currentTarget.value);
-              setPage(0);
-            }}
+            onInput={(event) => show({ query: event.currentTarget.value, wantedPage: 0 })}
           />
         )}
       </div>

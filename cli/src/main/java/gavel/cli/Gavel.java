@@ -1,6 +1,7 @@
 package gavel.cli;
 
 import gavel.cli.audit.AuditCommand;
+import gavel.cli.board.BoardCommand;
 import gavel.cli.desk.DeskCommand;
 import gavel.cli.exchange.ExchangeCommand;
 import gavel.cli.rehearsal.ClusterCommand;
@@ -54,6 +55,7 @@ public final class Gavel {
             AuctionCommand.class,
             BidCommand.class,
             DeskCommand.class,
+            BoardCommand.class,
             ExchangeCommand.class,
             ValidatorCommand.class,
             SimulateCommand.class,

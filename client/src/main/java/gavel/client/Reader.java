@@ -265,6 +265,11 @@ public final class Reader {
         return new Revealed(client, lot.summary()).ofLot(lot);
     }
 
+    /** A run of one shard's pages of that set, with their proofs. */
+    public CompletableFuture<Replies.Pages> pages(ProvedLot lot, int shard, int firstPage) {
+        return new Revealed(client, lot.summary()).pages(shard, new Replies.Place(lot.lot(), firstPage), lot.lot());
+    }
+
     /**
      * Gives {@code sink} every row of one shard, in runs. A lot's runs come in rank order, but several lots
      * are read at once, from several threads. Completes after the last.

@@ -133,7 +133,8 @@ record Revealed(Client client, Summary trusted) {
         return fates;
     }
 
-    private CompletableFuture<Replies.Pages> pages(int shard, Replies.Place from, int lastLot) {
+    /** As many pages from there on as one reply holds. */
+    CompletableFuture<Replies.Pages> pages(int shard, Replies.Place from, int lastLot) {
         String url = "%s?lot=%d&page=%d&lastLot=%d"
                 .formatted(Urls.rows(trusted.auction()), from.lot(), from.page(), lastLot);
         return new Inquiry<>(client, shard, Call.get(url), reply -> {

@@ -11,13 +11,12 @@ import java.util.Objects;
 
 /** The public board. A validator's first shard serves it, since that has results first, and the others point there. */
 public final class Board {
-    private final Page page = new Page(Board.class, "board");
-    private final Asset clusterFile;
+    private static final Page PAGE = new Page(Board.class, "board");
+
     private final Cluster cluster;
     private final Peer self;
 
     public Board(Cluster cluster, Peer self) {
-        this.clusterFile = new Asset("application/json", ClusterFile.FORMAT.encode(ClusterFile.of(cluster)));
         this.cluster = cluster;
         this.self = self;
     }
@@ -25,6 +24,13 @@ public final class Board {
     /** Where a browser finds this validator's board. */
     public static String address(Cluster cluster, int validator) {
         return cluster.roster().member(validator).endpoints().getFirst().apiUrl() + "/";
+    }
+
+    /** The page and the keys that it checks with, without the answers to its questions. */
+    public static void mountPage(Router router, Cluster cluster) {
+        PAGE.mount(router);
+        Asset clusterFile = new Asset("application/json", ClusterFile.FORMAT.encode(ClusterFile.of(cluster)));
+        router.get("/board/cluster.json").handler(clusterFile::serve);
     }
 
     /** Call it on each event loop. */
@@ -36,8 +42,7 @@ public final class Board {
             });
             return;
         }
-        page.mount(router);
-        router.get("/board/cluster.json").handler(clusterFile::serve);
+        mountPage(router, cluster);
         if (cluster.shards() > 1) {
             new ShardRelay(
                             Objects.requireNonNull(Vertx.currentContext()).owner(),
