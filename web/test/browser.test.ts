@@ -211,7 +211,6 @@ test("a reader's own board shows bids of every shard, and outlasts a validator",
   await see(board, "3 of 4 validators reachable");
   await row(board, "north", "Sealed").waitFor();
   assert.doesNotMatch(await board.locator("body").innerText(), /this validator|alone/i);
-  await board.screenshot({ path: "/tmp/reads-own.png", fullPage: true }); // SHOT
   signal("SIGCONT");
   await see(board, "4 of 4 validators reachable");
   await board.close();
@@ -303,7 +302,6 @@ test("the board tells replaced, withdrawn, revoked and suspended bids apart, and
   await row(board, "robbed", "Key revoked").waitFor();
   await row(board, "barred", "Account suspended").waitFor();
   assert.doesNotMatch(await board.locator("main").innerText(), /4,000/);
-  await board.screenshot({ path: "/tmp/reads-lot.png", fullPage: true }); // SHOT
   await board.close();
 });
 
@@ -329,8 +327,6 @@ test("the board says why an auction was cancelled, shows no steps to come, and l
   await row(board, "north", "Never opened").waitFor();
   assert.equal(await board.locator(".steps").count(), 0);
   const again = await market.list("storm", "+2h", LOTS);
-  await see(board, "It was listed again"); // SHOT
-  await board.screenshot({ path: "/tmp/reads-cancelled.png", fullPage: true }); // SHOT
   await board.getByRole("link", { name: "It was listed again" }).click();
   await row(board, "north", "Sealed").waitFor();
   assert.ok(board.url().endsWith(again));

@@ -17,6 +17,8 @@ import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
+import gavel.protocol.api.Urls;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +98,49 @@ class EntrySearchTest extends OnScriptedCluster {
         assertThatThrownBy(() -> search(List.of()))
                 .isInstanceOfSatisfying(
                         ClusterException.class, e -> assertThat(e.isRefusal()).isTrue());
+    }
+
+    @Test
+    void theUsualReadIsOneQuestionToEachOfAQuorumAndBringsTheTime() {
+        List<Digest> many = Stream.generate(new Random(3)::nextLong)
+                .map(mark -> new Digest(mark, 0, 0, 0))
+                .limit(5_000)
+                .toList();
+        for (List<Digest> known : List.of(many.subList(0, 40), many)) {
+            servers.heard.clear();
+            servers.script = asked -> answer(asked, known, known.size() == 40 ? List.of(entry(KEY, 1)) : List.of());
+            Client client = network.client();
+            long timeNs = read(client, known).complete().timeNs().orElseThrow();
+            assertThat(client.clock().passedNs().orElseThrow()).isGreaterThanOrEqualTo(timeNs);
+            assertThat(servers.heard).map(Asked::validator).doesNotHaveDuplicates();
+            assertThat(servers.heard).map(Asked::path).containsOnly(Urls.ownEntries(AUCTION));
+        }
+    }
+
+    @Test
+    void aReadThatRunsOutOfPatienceGivesNoTime() {
+        servers.script = _ -> {};
+        Client client = network.client();
+        FoundEntries found = client.reader()
+                .entries(OPEN, "anna", KEY, List.of(), Duration.ofMillis(50))
+                .join();
+        assertThat(found.shortfall().orElseThrow().isRefusal()).isFalse();
+        assertThat(found.timeNs()).isEmpty();
+        assertThat(client.clock().runningNs()).isEmpty();
+    }
+
+    @Test
+    void ofACancelledListingOnlyValidatorsThatHaveLoggedItsEndAreToAnswer() {
+        servers.script = asked -> answer(asked, List.of(), List.of());
+        AuctionInfo cancelled = new AuctionInfo(AUCTION, "day", 0, 1, Stage.CANCELLED, Optional.of("storm"));
+        network.client()
+                .reader()
+                .entries(cancelled, "anna", KEY, List.of(), Futures.PATIENCE)
+                .join();
+        assertThat(servers.heard)
+                .isNotEmpty()
+                .allMatch(asked ->
+                        Wire.decode(EntryQuestion.class, asked.body()).body().afterEnd());
     }
 
     @Test

@@ -123,9 +123,18 @@ public final class ScriptedCluster implements AutoCloseable {
 
     /** The servers listen on {@code address}, and the cluster file lists them as {@code host}. */
     public ScriptedCluster(String host, String address) throws Exception {
+        this(host, address, SIZE, QUORUM);
+    }
+
+    /** One of another size. */
+    ScriptedCluster(int size, int quorum) throws Exception {
+        this("127.0.0.1", "127.0.0.1", size, quorum);
+    }
+
+    private ScriptedCluster(String host, String address, int size, int quorum) throws Exception {
         SecureRandom random = new SecureRandom();
         List<Roster.Member> members = new ArrayList<>();
-        for (int validator = 1; validator <= SIZE; validator++) {
+        for (int validator = 1; validator <= size; validator++) {
             identities.add(SigningKey.generate(random));
             KeyPair tls = KeyPairGenerator.getInstance("EC").generateKeyPair();
             int port = serve(validator, tls, address);
@@ -135,10 +144,10 @@ public final class ScriptedCluster implements AutoCloseable {
                     PinnedTrust.pin(tls.getPublic()),
                     List.of(new Roster.Endpoint(host, 1, port))));
         }
-        Roster roster = new Roster("test", 1, QUORUM, 1, exchange.verifyingKey(), members);
+        Roster roster = new Roster("test", 1, quorum, 1, exchange.verifyingKey(), members);
         cluster = new Cluster(
                 roster,
-                Ceremony.runInMemory(roster.id(), QUORUM, identities, random)
+                Ceremony.runInMemory(roster.id(), quorum, identities, random)
                         .getFirst()
                         .key());
     }
@@ -184,7 +193,7 @@ public final class ScriptedCluster implements AutoCloseable {
 
     private Certificate certify(Digest statement, int votes) {
         return Certificate.of(IntStream.rangeClosed(1, votes)
-                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(SIZE), identities.get(v - 1)))
+                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(cluster.size()), identities.get(v - 1)))
                 .toList());
     }
 

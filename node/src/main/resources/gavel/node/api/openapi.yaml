@@ -155,27 +155,37 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Answers"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/auctions/{auction}/own-entries:
+  /v1/auctions/{auction}/account-entries:
     post:
       operationId: ownEntries
-      summary: An account's own entries that it does not know, from its shard, before or after the close
+      summary: An account's own entries that it does not know, and the time, from its shard, before or after the close
       parameters:
         - $ref: "#/components/parameters/auction"
       requestBody:
         required: true
         description: >-
-          An `EntryQuestion`, signed by the account for this validator and the present time, as the wire format describes.
-          It lists at most 262,144 marks.
+          An `EntryQuestion`, signed for this validator as the wire format describes, by the account's present key or the one
+          that the auction takes. It lists at most 262,144 marks. A revoked key or a suspended account gets 403.
         content:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
           description: >-
             The sums, if the question names no group. Otherwise up to 4,096 well-signed entries in those groups, certified
-            or not, whose marks it does not list. One validator may omit some, so unite the answers of q.
+            or not, whose marks it does not list. One validator may omit some, so unite the answers of q. The (2q - n)th
+            highest of their clocks is the time by which to date an entry.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.OwnEntries"}}
             application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/own-entries:
+    post:
+      operationId: oldOwnEntries
+      deprecated: true
+      summary: What traders asked before 4.0.0. It always gets 426, which says to upgrade
+      parameters:
+        - $ref: "#/components/parameters/auction"
+      responses:
         default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/fates:
     post:
@@ -380,6 +390,9 @@ paths:
     get:
       operationId: account
       summary: One account, for its owner or the exchange
+      description: >-
+        The owner's pass is by its present key, or by one that an unsettled auction takes. A revoked key or a suspended
+        account gets 403.
       security: [{pass: []}]
       parameters:
         - name: account

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Bidding;
+import gavel.client.ClusterException;
+import gavel.node.LocalRoster;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AccountProof;
 import gavel.client.Fate;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
@@ -96,6 +100,94 @@ class OwnEntriesTest extends OnFourNodes {
     }
 
     @Test
+    void afterAPlannedChangeBothKeysReadTheEntriesAndTheFundsWhileTheAuctionTakesTheOldOne() {
+        SigningKey old = SigningKey.generate(RANDOM);
+        SigningKey next = SigningKey.generate(RANDOM);
+        enrol("carla", old);
+        Bidding bidding = list("planned", Duration.ofHours(1));
+        Digest auction = bidding.sealer().auction();
+        Entries bid = freeBids(bidding, old, 1, 1);
+        place(bidding, bid);
+        exchange.order(new Instruction.ChangeKey("carla", next.verifyingKey())).join();
+        for (SigningKey key : List.of(old, next)) {
+            FoundEntries found = read(auction, key, List.of()).complete();
+            assertThat(found.entries()).isEqualTo(bid);
+            assertThat(found.taken()).contains(old.verifyingKey());
+            assertThat(found.voided()).isEmpty();
+            assertThat(account("carla", key).admission(auction).orElseThrow().key())
+                    .isEqualTo(old.verifyingKey());
+        }
+
+        Digest later = list("later", Duration.ofHours(1)).sealer().auction();
+        assertThatThrownBy(() -> unknown(later, old, List.of())).hasMessageContaining("has changed to another key");
+        client.reader().auctions().join().stream()
+                .filter(info -> !info.hasEnded())
+                .forEach(info -> exchange.cancel(info.id(), "done").outcome().join());
+        assertThatThrownBy(() -> account("carla", old)).hasMessageContaining("has changed to another key");
+    }
+
+    @Test
+    void aRevokedKeyOrASuspendedAccountReadsNothingAndTheNextKeySeesWhatTheThiefDid() throws Exception {
+        SigningKey stolen = SigningKey.generate(RANDOM);
+        SigningKey next = SigningKey.generate(RANDOM);
+        enrol("dora", stolen);
+        Bidding bidding = list("theft", Duration.ofHours(1));
+        Digest auction = bidding.sealer().auction();
+        Entries thiefs = freeBids(bidding, stolen, 1, 1);
+        place(bidding, thiefs);
+        exchange.revoke("dora", next.verifyingKey()).outcome().join();
+        Entries own = freeBids(bidding, next, 1, 1);
+        place(bidding, own);
+
+        FoundEntries found = read(auction, next, List.of()).complete();
+        assertThat(slots(auction, found.entries()))
+                .containsExactlyInAnyOrder(thiefs.slot(auction, 0, 0), own.slot(auction, 0, 0));
+        assertThat(found.voided()).containsExactly(stolen.verifyingKey());
+        assertThat(found.taken()).contains(next.verifyingKey());
+        assertThat(account("dora", next).admission(auction).orElseThrow().key()).isEqualTo(next.verifyingKey());
+        assertRefused(auction, "dora", stolen, "has revoked this key");
+
+        exchange.suspend("dora").outcome().join();
+        assertRefused(auction, "dora", next, "has suspended account dora");
+        exchange.order(new Instruction.Suspend("dora", false)).join();
+        assertThat(account("dora", next).admission(auction)).isEmpty();
+        assertThat(read(auction, next, List.of()).complete().voided())
+                .containsExactlyInAnyOrder(stolen.verifyingKey(), next.verifyingKey());
+    }
+
+    /** Its entries, its balance and a proof on a connection. */
+    private static void assertRefused(Digest auction, String account, SigningKey key, String why) throws Exception {
+        assertThatThrownBy(() -> account(account, key)).hasMessageContaining(why);
+        LocalRoster.await(
+                "all have logged it",
+                () -> nodes.stream().map(node -> node.health().logHeight()).distinct().count() == 1);
+        FoundEntries found = read(auction, key, List.of());
+        assertThat(found.entries()).isEqualTo(Entries.NONE);
+        assertThat(found.shortfall().orElseThrow()).hasMessageContaining(why).matches(ClusterException::isRefusal);
+        try (HttpClient http = http()) {
+            HttpRequest.Builder request = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.CONNECTION));
+            byte[] challenge = http.send(
+                            request.copy().header("accept", Urls.WIRE_TYPE).build(),
+                            HttpResponse.BodyHandlers.ofByteArray())
+                    .body();
+            AccountProof proof =
+                    AccountProof.sign(cluster, 1, Wire.decode(AccountProof.Challenge.class, challenge), account, key);
+            assertThat(post(http, Urls.CONNECTION, proof).body()).contains(why);
+        }
+    }
+
+    @Test
+    void aValidatorThatHasNotLoggedTheEndDoesNotAnswerAsIfItHad() throws Exception {
+        Digest auction = list("ending", Duration.ofHours(1)).sealer().auction();
+        EntryQuestion afterEnd = EntryQuestion.sign(
+                cluster, auction, ANNA, new EntryQuestion.Body(1, true, 1, new byte[0], new byte[0]));
+        assertThat(ask(auction, afterEnd).body()).contains("503", "has not ended here");
+        exchange.cancel(auction, "storm").outcome().join();
+        assertThat(ask(auction, afterEnd).body()).doesNotContain("has not ended here");
+        assertThat(unknown(auction, ANNA, List.of())).isEmpty();
+    }
+
+    @Test
     void aQuestionServesOnlyItsOwnValidatorAuctionAndKey() throws Exception {
         Digest auction = list("questions", Duration.ofHours(1)).sealer().auction();
         EntryQuestion good = question(auction, 1);
@@ -115,14 +207,25 @@ class OwnEntriesTest extends OnFourNodes {
     }
 
     private static HttpResponse<String> ask(Digest auction, EntryQuestion question) throws Exception {
-        try (HttpClient http =
-                HttpClient.newBuilder().sslContext(PlainHttp.tls(cluster)).build()) {
-            return http.send(
-                    HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.ownEntries(auction)))
-                            .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(question)))
-                            .build(),
-                    HttpResponse.BodyHandlers.ofString());
+        try (HttpClient http = http()) {
+            return post(http, Urls.ownEntries(auction), question);
         }
+    }
+
+    private static HttpClient http() throws Exception {
+        return HttpClient.newBuilder().sslContext(PlainHttp.tls(cluster)).build();
+    }
+
+    private static HttpResponse<String> post(HttpClient http, String url, Object body) throws Exception {
+        return http.send(
+                HttpRequest.newBuilder(PlainHttp.address(cluster, 1, url))
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(body)))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static AccountInfo account(String name, SigningKey key) {
+        return Futures.await(client.reader().account(name, key));
     }
 
     private static Bidding list(String name, Duration bidding) {

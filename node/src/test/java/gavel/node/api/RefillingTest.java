@@ -3,6 +3,14 @@ package gavel.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Client;
+import gavel.client.Bidding;
+import gavel.client.Fate;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Sealer;
+import java.util.function.Predicate;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.core.message.LogMessage;
@@ -52,29 +60,16 @@ class RefillingTest {
     @Test
     void whatItHasYetToFetchIsNotCalledMissing(@TempDir Path folder) throws Exception {
         LocalRoster roster = LocalRoster.create(folder, LAST, 3, 1);
-        Cluster cluster = roster.holdCeremony();
-        for (int validator = 1; validator <= LAST; validator++) {
-            nodes.add(Node.start(roster.config(validator)));
-        }
+        Cluster cluster = start(roster);
         Digest old;
         try (Network network = new Network(cluster)) {
-            network.client()
-                    .exchange(LocalRoster.EXCHANGE)
-                    .order(new Instruction.Enrol(
-                            List.of(new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()))))
-                    .join();
             old = settle(network.client(), "old");
             settle(network.client(), "latest");
         }
         try (HttpClient http =
                 HttpClient.newBuilder().sslContext(PlainHttp.tls(cluster)).build()) {
-            nodes.removeLast().close();
-            NodeConfig config = roster.config(LAST);
             AtomicBoolean withheld = new AtomicBoolean(true);
-            nodes.add(Node.start(
-                    new NodeConfig(config.cluster(), config.keys(), folder.resolve("new-disk"), 0),
-                    UnaryOperator.identity(),
-                    (_, message) -> !(withheld.get() && beginsTheLog(message))));
+            replaceLastDisk(roster, message -> withheld.get() && beginsTheLog(message));
             ToIntFunction<String> status = url -> http.sendAsync(
                             HttpRequest.newBuilder(PlainHttp.address(cluster, LAST, url))
                                     .build(),
@@ -98,6 +93,69 @@ class RefillingTest {
         }
     }
 
+    @Test
+    void norDoesItListAnOpenAuctionsEntriesBeforeItHasThemBack(@TempDir Path folder) throws Exception {
+        LocalRoster roster = LocalRoster.create(folder, LAST, 3, 1);
+        Cluster cluster = start(roster);
+        try (Network network = new Network(cluster);
+                HttpClient http = HttpClient.newBuilder()
+                        .sslContext(PlainHttp.tls(cluster))
+                        .build()) {
+            Listing listing = list(network.client(), "open", Duration.ofHours(1));
+            Digest auction = listing.id(cluster);
+            Bidding bidding = network.client().bidding(auction, listing.closeNs(), 0);
+            Sealer.Value withdrawal = Sealer.Value.withdrawal(
+                    new Sealer.Bidder(ANNA, 0), 0, Line.FIRST, bidding.revision().join(), Entries.NO_MARK);
+            Entries entry = bidding.sealer().seal(List.of(withdrawal), new SecureRandom());
+            assertThat(bidding.send(entry).getFirst().join()).isInstanceOf(Fate.Acknowledged.class);
+
+            AtomicBoolean withheld = new AtomicBoolean(true);
+            replaceLastDisk(roster, message -> withheld.get() && message instanceof LaneMessage.Batches);
+            LocalRoster.await(
+                    "it votes",
+                    () -> network.client()
+                            .reader()
+                            .status(LAST, 0)
+                            .handle((status, _) -> status != null && status.ready())
+                            .join());
+            assertThat(askForOwnEntries(http, cluster, auction)).isEqualTo(503);
+
+            withheld.set(false);
+            LocalRoster.await("the entries are served", () -> askForOwnEntries(http, cluster, auction) == 200);
+            AuctionInfo info = network.client().reader().auction("open").join();
+            assertThat(network.client()
+                            .reader()
+                            .hasOtherEntries(LAST, info, "anna", ANNA, List.of())
+                            .join())
+                    .isTrue();
+        }
+    }
+
+    /** A cluster at which Anna is enrolled. */
+    private Cluster start(LocalRoster roster) throws Exception {
+        Cluster cluster = roster.holdCeremony();
+        for (int validator = 1; validator <= LAST; validator++) {
+            nodes.add(Node.start(roster.config(validator)));
+        }
+        try (Network network = new Network(cluster)) {
+            network.client()
+                    .exchange(LocalRoster.EXCHANGE)
+                    .order(new Instruction.Enrol(
+                            List.of(new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty()))))
+                    .join();
+        }
+        return cluster;
+    }
+
+    private void replaceLastDisk(LocalRoster roster, Predicate<Message> lost) throws Exception {
+        nodes.removeLast().close();
+        NodeConfig config = roster.config(LAST);
+        nodes.add(Node.start(
+                new NodeConfig(config.cluster(), config.keys(), roster.folder().resolve("new-disk"), 0),
+                UnaryOperator.identity(),
+                (_, message) -> !lost.test(message)));
+    }
+
     private static int askForOwnEntries(HttpClient http, Cluster cluster, Digest auction) {
         EntryQuestion question = EntryQuestion.sign(
                 cluster, auction, ANNA, new EntryQuestion.Body(LAST, false, 1, new byte[0], new byte[0]));
@@ -111,10 +169,14 @@ class RefillingTest {
     }
 
     private static Digest settle(Client client, String name) {
-        Listing listing =
-                new Listing(name, Times.nowNs() + Duration.ofSeconds(1).toNanos(), List.of(Listing.Lot.named("north")));
-        client.exchange(LocalRoster.EXCHANGE).list(listing, List.of(Money.ZERO)).join();
+        Listing listing = list(client, name, Duration.ofSeconds(1));
         return client.reader().end(listing.id(client.cluster())).join().id();
+    }
+
+    private static Listing list(Client client, String name, Duration bidding) {
+        Listing listing = new Listing(name, Times.nowNs() + bidding.toNanos(), List.of(Listing.Lot.named("north")));
+        client.exchange(LocalRoster.EXCHANGE).list(listing, List.of(Money.ZERO)).join();
+        return listing;
     }
 
     private static boolean beginsTheLog(Message message) {
