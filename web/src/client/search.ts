@@ -12,7 +12,7 @@ import { Busy, Rejected, type Validator } from "./validator.ts";
 const PAUSE_MS = 100;
 const BUSY_TRIES = 80;
 const ALL_GROUPS = new Uint8Array(32).fill(0xff);
-const MARK_DIGITS = 16;
+const PREFIX_DIGITS = 16;
 /** The most that a question may list, and the pages that so many take if each entry has a batch to itself. */
 const MOST_KNOWN = 262_144;
 const MOST_PAGES = 1_024;
@@ -78,7 +78,7 @@ export async function holdingAt(validator: Validator, number: number, sealer: Se
   const { auction, shard } = sealer;
   const entries: Entry[] = [];
   for (let pages = 1; ; pages++) {
-    const known = hexToBytes(entries.map(({ slot }) => slot.slice(0, MARK_DIGITS)).join(""));
+    const known = hexToBytes(entries.map(({ slot }) => slot.slice(0, PREFIX_DIGITS)).join(""));
     const question = sealer.question({ validator: number, afterEnd: false, salt: 0n, groups: ALL_GROUPS, known });
     const page = await validator.ownEntries(auction, shard, question);
     const sample = sampleOf(page.clockNs);

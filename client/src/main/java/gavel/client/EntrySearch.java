@@ -11,7 +11,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
-import gavel.protocol.api.SlotMarks;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Urls;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -39,8 +39,8 @@ import java.util.concurrent.TimeUnit;
  * receipt is on q disks, so any q validators include an honest one that holds it: the search unites their answers.
  */
 final class EntrySearch {
-    /** So few marks are listed at once, which saves the round trip that compares sums. */
-    private static final int FEW_MARKS = 400;
+    /** So few prefixes are listed at once, which saves the round trip that compares sums. */
+    private static final int FEW_PREFIXES = 400;
 
     /** Then it asks the rest too, or a busy one again. It is short because a bid may be waiting for the search. */
     private static final Duration PAUSE = Duration.ofMillis(100);
@@ -155,9 +155,9 @@ final class EntrySearch {
     private Sample list(int validator) throws InterruptedException, ExecutionException {
         // Those in which this validator may hold more, or none while its sums are wanted.
         BitSet groups = new BitSet();
-        groups.set(0, findings.known().size() <= FEW_MARKS ? SlotMarks.GROUPS : 0);
+        groups.set(0, findings.known().size() <= FEW_PREFIXES ? SlotPrefixes.GROUPS : 0);
         while (true) {
-            SlotMarks known = findings.known();
+            SlotPrefixes known = findings.known();
             EntryQuestion.Body body = question(validator, known, (BitSet) groups.clone());
             byte[] signed = Wire.encode(EntryQuestion.sign(cluster, auction.id(), key, body));
             long askedNs = System.nanoTime();
@@ -191,14 +191,14 @@ final class EntrySearch {
     }
 
     /** About as many of the groups as fit one request. */
-    private EntryQuestion.Body question(int validator, SlotMarks known, BitSet groups) {
-        SlotMarks marks = known.within(groups);
-        while (marks.size() > Limits.KNOWN_MARKS) {
+    private EntryQuestion.Body question(int validator, SlotPrefixes known, BitSet groups) {
+        SlotPrefixes prefixes = known.within(groups);
+        while (prefixes.size() > Limits.KNOWN_PREFIXES) {
             groups.clear(groups.length() - 1);
-            marks = marks.within(groups);
+            prefixes = prefixes.within(groups);
         }
         return new EntryQuestion.Body(
-                validator, auction.hasEnded(), RANDOM.nextLong(), groups.toByteArray(), marks.encode());
+                validator, auction.hasEnded(), RANDOM.nextLong(), groups.toByteArray(), prefixes.encode());
     }
 
     private FoundEntries outcome() {

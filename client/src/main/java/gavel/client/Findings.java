@@ -3,7 +3,7 @@ package gavel.client;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
-import gavel.protocol.api.SlotMarks;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.wire.Digest;
@@ -33,18 +33,18 @@ final class Findings {
     private final Map<Integer, AuctionKeys> keysByValidator = new HashMap<>();
     private final BitSet denyingLines = new BitSet();
     private final Map<Digest, Entries> found = new LinkedHashMap<>();
-    private volatile SlotMarks known;
+    private volatile SlotPrefixes known;
 
     Findings(Digest auction, int shard, int overlap, VerifyingKey asker, Collection<Digest> knownSlots) {
         this.auction = auction;
         this.shard = shard;
         this.overlap = overlap;
         this.asker = asker;
-        this.known = new SlotMarks(knownSlots.stream().mapToLong(SlotMarks::mark));
+        this.known = new SlotPrefixes(knownSlots.stream().mapToLong(SlotPrefixes::prefix));
     }
 
     /** The slots that were known beforehand, and those found. */
-    SlotMarks known() {
+    SlotPrefixes known() {
         return known;
     }
 
@@ -59,7 +59,7 @@ final class Findings {
         Set<VerifyingKey> signers =
                 news.values().stream().map(entry -> entry.key(0)).collect(Collectors.toCollection(HashSet::new));
         awaitVouching(validator, answer, signers);
-        news.keySet().removeIf(slot -> known.has(SlotMarks.mark(slot)));
+        news.keySet().removeIf(slot -> known.has(SlotPrefixes.prefix(slot)));
         if (news.isEmpty()) {
             return false;
         }
@@ -67,7 +67,7 @@ final class Findings {
         Reader.verified(all, all.wellSigned(auction, shard).cardinality() == all.count());
         synchronized (this) {
             found.putAll(news);
-            known = known.plus(news.keySet().stream().mapToLong(SlotMarks::mark));
+            known = known.plus(news.keySet().stream().mapToLong(SlotPrefixes::prefix));
         }
         return true;
     }

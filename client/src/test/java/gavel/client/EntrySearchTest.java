@@ -8,7 +8,8 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Replies;
-import gavel.protocol.api.SlotMarks;
+import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -17,7 +18,6 @@ import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import gavel.protocol.api.Urls;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -103,7 +103,7 @@ class EntrySearchTest extends OnScriptedCluster {
     @Test
     void theUsualReadIsOneQuestionToEachOfAQuorumAndBringsTheTime() {
         List<Digest> many = Stream.generate(new Random(3)::nextLong)
-                .map(mark -> new Digest(mark, 0, 0, 0))
+                .map(prefix -> new Digest(prefix, 0, 0, 0))
                 .limit(5_000)
                 .toList();
         for (List<Digest> known : List.of(many.subList(0, 40), many)) {
@@ -178,15 +178,15 @@ class EntrySearchTest extends OnScriptedCluster {
         if (!question.verify(servers.cluster, AUCTION) || body.validator() != asked.validator()) {
             asked.fail(401, "not signed for this validator");
         } else if (groups.isEmpty()) {
-            SlotMarks held =
-                    new SlotMarks(Stream.concat(slots.stream(), entries.stream().map(EntrySearchTest::slot))
-                            .mapToLong(SlotMarks::mark));
+            SlotPrefixes held = new SlotPrefixes(
+                    Stream.concat(slots.stream(), entries.stream().map(EntrySearchTest::slot))
+                            .mapToLong(SlotPrefixes::prefix));
             asked.reply(new Replies.OwnEntries(Times.nowNs(), true, KEYS, held.sums(body.salt()), Entries.NONE, false));
         } else {
-            SlotMarks known = SlotMarks.decode(body.known());
+            SlotPrefixes known = SlotPrefixes.decode(body.known());
             List<Entries> unknown = entries.stream()
-                    .filter(entry -> groups.get(SlotMarks.group(SlotMarks.mark(slot(entry)))))
-                    .filter(entry -> !known.has(SlotMarks.mark(slot(entry))))
+                    .filter(entry -> groups.get(SlotPrefixes.group(SlotPrefixes.prefix(slot(entry)))))
+                    .filter(entry -> !known.has(SlotPrefixes.prefix(slot(entry))))
                     .toList();
             asked.reply(page(unknown.stream().findFirst().orElse(Entries.NONE), unknown.size() > 1));
         }

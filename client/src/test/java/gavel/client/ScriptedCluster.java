@@ -193,7 +193,8 @@ public final class ScriptedCluster implements AutoCloseable {
 
     private Certificate certify(Digest statement, int votes) {
         return Certificate.of(IntStream.rangeClosed(1, votes)
-                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(cluster.size()), identities.get(v - 1)))
+                .mapToObj(
+                        v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(cluster.size()), identities.get(v - 1)))
                 .toList());
     }
 

@@ -44,7 +44,10 @@ final class BoardRoutes {
 
     void mount(Router router) {
         Board.mountPage(router, client.cluster());
-        serve(router, Urls.AUCTIONS, _ -> reader.auctions().thenApply(all -> new Replies.Auctions(all, Optional.empty())));
+        serve(
+                router,
+                Urls.AUCTIONS,
+                _ -> reader.auctions().thenApply(all -> new Replies.Auctions(all, Optional.empty())));
         serve(router, AUCTION + "/listing", http -> reader.listing(auction(http)));
         serve(router, AUCTION + "/result", http -> polled(http, reader.result(auction(http))));
         serve(router, AUCTION + "/lots/:lot", http -> polled(http, reader.lot(auction(http), number(http, "lot"))));
@@ -63,8 +66,8 @@ final class BoardRoutes {
 
     private static void serve(Router router, String path, Function<RoutingContext, CompletableFuture<?>> read) {
         router.get(path).handler(http -> {
-            CompletableFuture<byte[]> reply =
-                    CompletableFuture.completedFuture(http).thenCompose(it -> read.apply(it).thenApply(Wire::encode));
+            CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(http)
+                    .thenCompose(it -> read.apply(it).thenApply(Wire::encode));
             Future.fromCompletionStage(reply, http.vertx().getOrCreateContext())
                     .onSuccess(bytes -> http.response()
                             .putHeader(HttpHeaders.CONTENT_TYPE, Urls.WIRE_TYPE)

@@ -5,7 +5,7 @@ import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
-import gavel.protocol.api.SlotMarks;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.StoredBatch;
@@ -47,26 +47,26 @@ final class EntryIndex {
 
     /** One key's entries, in the order indexed. */
     private static final class Places {
-        /** For each entry its mark, and then its batch's position over its index there. */
+        /** For each entry its prefix, and then its batch's position over its index there. */
         long[] words = new long[2];
 
         int count;
         private final BitSet forged = new BitSet(0);
 
-        /** The marks of the first {@link #sorted} entries, kept so that an account that asks often costs no sorting. */
-        private SlotMarks marks = SlotMarks.NONE;
+        /** The prefixes of the first {@link #sorted} entries, kept so that an account that asks often costs no sorting. */
+        private SlotPrefixes prefixes = SlotPrefixes.NONE;
 
         private int sorted;
 
-        void add(long mark, int batch, int index) {
+        void add(long prefix, int batch, int index) {
             if (2 * count == words.length) {
                 words = Arrays.copyOf(words, 2 * (count + count / 2 + 1));
             }
-            words[2 * count] = mark;
+            words[2 * count] = prefix;
             words[2 * count++ + 1] = (long) batch << Integer.SIZE | index;
         }
 
-        long mark(int place) {
+        long prefix(int place) {
             return words[2 * place];
         }
 
@@ -78,19 +78,19 @@ final class EntryIndex {
             return (int) words[2 * place + 1];
         }
 
-        SlotMarks marks() {
+        SlotPrefixes prefixes() {
             if (sorted < count) {
-                marks = marks.plus(IntStream.range(sorted, count)
+                prefixes = prefixes.plus(IntStream.range(sorted, count)
                         .filter(place -> !forged.get(place))
-                        .mapToLong(this::mark));
+                        .mapToLong(this::prefix));
                 sorted = count;
             }
-            return marks;
+            return prefixes;
         }
 
         void discard(int forgery) {
             forged.set(forgery);
-            marks = SlotMarks.NONE;
+            prefixes = SlotPrefixes.NONE;
             sorted = 0;
         }
 
@@ -129,18 +129,18 @@ final class EntryIndex {
         if (entries.count() > 0) {
             for (int i = 0; i < entries.count(); i++) {
                 byKey.computeIfAbsent(entries.key(i), _ -> new Places())
-                        .add(SlotMarks.mark(entries.slot(disk.auction(), shard, i)), batches.size(), i);
+                        .add(SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)), batches.size(), i);
             }
             batches.add(batch.id());
         }
     }
 
-    /** The sums of the marks under these keys. */
+    /** The sums of the prefixes under these keys. */
     byte[] sums(List<VerifyingKey> keys, long salt) {
         return placesOf(keys)
-                .map(Places::marks)
-                .reduce(SlotMarks::plus)
-                .orElse(SlotMarks.NONE)
+                .map(Places::prefixes)
+                .reduce(SlotPrefixes::plus)
+                .orElse(SlotPrefixes.NONE)
                 .sums(salt);
     }
 
@@ -151,11 +151,11 @@ final class EntryIndex {
      */
     Page page(List<VerifyingKey> keys, EntryQuestion.Body question, double start) {
         BitSet groups = BitSet.valueOf(question.groups());
-        SlotMarks known = SlotMarks.decode(question.known());
+        SlotPrefixes known = SlotPrefixes.decode(question.known());
         return read(placesOf(keys)
                 .flatMap(places -> places.from((int) (start * places.count))
-                        .filter(place ->
-                                groups.get(SlotMarks.group(places.mark(place))) && !known.has(places.mark(place)))
+                        .filter(place -> groups.get(SlotPrefixes.group(places.prefix(place)))
+                                && !known.has(places.prefix(place)))
                         .mapToObj(place -> new Place(places, place)))
                 .limit(Limits.OWN_ENTRIES + 1)
                 .toList());

@@ -45,8 +45,8 @@ final class OwnEntryRoute {
     private final Backend backend;
     private final Self self;
     private final Bodies bodies = new Bodies(
-            Limits.KNOWN_MARKS * Long.BYTES + OVERHEAD_BYTES,
-            "a question lists at most " + Limits.KNOWN_MARKS + " marks",
+            Limits.KNOWN_PREFIXES * Long.BYTES + OVERHEAD_BYTES,
+            "a question lists at most " + Limits.KNOWN_PREFIXES + " prefixes",
             32 << 20);
     private final FairQueue core;
 

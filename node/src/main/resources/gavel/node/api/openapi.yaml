@@ -165,14 +165,14 @@ paths:
         required: true
         description: >-
           An `EntryQuestion`, signed for this validator as the wire format describes, by the account's present key or the one
-          that the auction takes. It lists at most 262,144 marks. A revoked key or a suspended account gets 403.
+          that the auction takes. It lists at most 262,144 prefixes. A revoked key or a suspended account gets 403.
         content:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:
         "200":
           description: >-
             The sums, if the question names no group. Otherwise up to 4,096 well-signed entries in those groups, certified
-            or not, whose marks it does not list. One validator may omit some, so unite the answers of q. The (2q - n)th
+            or not, whose prefixes it does not list. One validator may omit some, so unite the answers of q. The (2q - n)th
             highest of their clocks is the time by which to date an entry.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.OwnEntries"}}
@@ -686,6 +686,13 @@ components:
         lots: {type: integer}
         stage: {$ref: "#/components/schemas/Stage"}
         reason: {type: string}
+    AuctionKeys:
+      type: object
+      required: [key, revoked, suspended]
+      properties:
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        revoked: {type: array, items: {$ref: "#/components/schemas/VerifyingKey"}}
+        suspended: {type: boolean}
     Balance:
       type: object
       required: [account, key, suspended, funds, held, charged, pendingPayouts, paidOut]
@@ -969,8 +976,8 @@ components:
         - {$ref: "#/components/schemas/Instruction.Credit"}
         - {$ref: "#/components/schemas/Instruction.ListAuction"}
         - {$ref: "#/components/schemas/Instruction.ListAuctionV1"}
-        - {$ref: "#/components/schemas/Instruction.Suspend"}
         - {$ref: "#/components/schemas/Instruction.SuspendV1"}
+        - {$ref: "#/components/schemas/Instruction.Suspend"}
         - {$ref: "#/components/schemas/Instruction.Revoke"}
         - {$ref: "#/components/schemas/Instruction.ChangeKey"}
         - {$ref: "#/components/schemas/Instruction.PayOut"}
@@ -979,8 +986,8 @@ components:
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
-        - {$ref: "#/components/schemas/Instruction.Recall"}
         - {$ref: "#/components/schemas/Instruction.RecallV1"}
+        - {$ref: "#/components/schemas/Instruction.Recall"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
       discriminator:
@@ -990,8 +997,8 @@ components:
           credit: "#/components/schemas/Instruction.Credit"
           list_auction: "#/components/schemas/Instruction.ListAuction"
           list_auction_v1: "#/components/schemas/Instruction.ListAuctionV1"
-          suspend: "#/components/schemas/Instruction.Suspend"
           suspend_v1: "#/components/schemas/Instruction.SuspendV1"
+          suspend: "#/components/schemas/Instruction.Suspend"
           revoke: "#/components/schemas/Instruction.Revoke"
           change_key: "#/components/schemas/Instruction.ChangeKey"
           pay_out: "#/components/schemas/Instruction.PayOut"
@@ -1000,8 +1007,8 @@ components:
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
-          recall: "#/components/schemas/Instruction.Recall"
           recall_v1: "#/components/schemas/Instruction.RecallV1"
+          recall: "#/components/schemas/Instruction.Recall"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
     Instruction.Cancel:
@@ -1243,8 +1250,8 @@ components:
         - {$ref: "#/components/schemas/Instruction.Credit"}
         - {$ref: "#/components/schemas/Instruction.ListAuction"}
         - {$ref: "#/components/schemas/Instruction.ListAuctionV1"}
-        - {$ref: "#/components/schemas/Instruction.Suspend"}
         - {$ref: "#/components/schemas/Instruction.SuspendV1"}
+        - {$ref: "#/components/schemas/Instruction.Suspend"}
         - {$ref: "#/components/schemas/Instruction.Revoke"}
         - {$ref: "#/components/schemas/Instruction.ChangeKey"}
         - {$ref: "#/components/schemas/Instruction.PayOut"}
@@ -1253,8 +1260,8 @@ components:
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
-        - {$ref: "#/components/schemas/Instruction.Recall"}
         - {$ref: "#/components/schemas/Instruction.RecallV1"}
+        - {$ref: "#/components/schemas/Instruction.Recall"}
         - {$ref: "#/components/schemas/Instruction.HandOverV1"}
         - {$ref: "#/components/schemas/Instruction.InheritV1"}
         - {$ref: "#/components/schemas/Order.After"}
@@ -1265,8 +1272,8 @@ components:
           credit: "#/components/schemas/Instruction.Credit"
           list_auction: "#/components/schemas/Instruction.ListAuction"
           list_auction_v1: "#/components/schemas/Instruction.ListAuctionV1"
-          suspend: "#/components/schemas/Instruction.Suspend"
           suspend_v1: "#/components/schemas/Instruction.SuspendV1"
+          suspend: "#/components/schemas/Instruction.Suspend"
           revoke: "#/components/schemas/Instruction.Revoke"
           change_key: "#/components/schemas/Instruction.ChangeKey"
           pay_out: "#/components/schemas/Instruction.PayOut"
@@ -1275,8 +1282,8 @@ components:
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
-          recall: "#/components/schemas/Instruction.Recall"
           recall_v1: "#/components/schemas/Instruction.RecallV1"
+          recall: "#/components/schemas/Instruction.Recall"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
           after: "#/components/schemas/Order.After"
@@ -1445,7 +1452,7 @@ components:
         index: {type: integer}
     Reason:
       type: string
-      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken]
+      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken, outdated_entry, old_auction, key_revoked, account_suspended]
     ReceiptHeader:
       type: object
       required: [auction, shard, lane, number, first, count, root, previous]
@@ -1522,8 +1529,11 @@ components:
         commit: {$ref: "#/components/schemas/Commit"}
     Replies.OwnEntries:
       type: object
-      required: [sums, entries, more]
+      required: [clockNs, hasLines, keys, sums, entries, more]
       properties:
+        clockNs: {type: string, pattern: '^-?[0-9]+$'}
+        hasLines: {type: boolean}
+        keys: {$ref: "#/components/schemas/AuctionKeys"}
         sums: {type: string, contentEncoding: base16}
         entries: {$ref: "#/components/schemas/Entries"}
         more: {type: boolean}
@@ -1664,7 +1674,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Standing:
       type: string
-      enum: [funded, bad_signature, unfunded, withdrawn, applied, void]
+      enum: [funded, bad_signature, unfunded, withdrawn, applied, void, revoked, suspended]
     Status:
       type: object
       required: [cluster, validator, shard, clockNs, ready, voting, leader, logHeight]

@@ -11,7 +11,7 @@ import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.EntryQuestion;
-import gavel.protocol.api.SlotMarks;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -76,7 +76,7 @@ class EntryIndexTest {
             EntryIndex index = new EntryIndex(new LaneStore(store, AUCTION), 0);
             index.add(new Held(batch, batch.id()));
 
-            SlotMarks known = new SlotMarks(LongStream.of(SlotMarks.mark(real.slot(AUCTION, 0, 0))));
+            SlotPrefixes known = new SlotPrefixes(LongStream.of(SlotPrefixes.prefix(real.slot(AUCTION, 0, 0))));
             assertThat(index.sums(KEYS, SALT)).isNotEqualTo(known.sums(SALT));
             assertThat(firstPage(index).entries()).isEqualTo(real);
             assertThat(index.sums(KEYS, SALT)).isEqualTo(known.sums(SALT));
@@ -85,7 +85,7 @@ class EntryIndexTest {
 
     private static EntryIndex.Page firstPage(EntryIndex index) {
         BitSet groups = new BitSet();
-        groups.set(0, SlotMarks.GROUPS);
+        groups.set(0, SlotPrefixes.GROUPS);
         return index.page(KEYS, new EntryQuestion.Body(1, false, SALT, groups.toByteArray(), new byte[0]), 0);
     }
 }

@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Bidding;
 import gavel.client.ClusterException;
-import gavel.node.LocalRoster;
-import gavel.protocol.api.AccountInfo;
-import gavel.protocol.api.AccountProof;
 import gavel.client.Fate;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.LocalRoster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.AccountProof;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
@@ -160,7 +160,11 @@ class OwnEntriesTest extends OnFourNodes {
         assertThatThrownBy(() -> account(account, key)).hasMessageContaining(why);
         LocalRoster.await(
                 "all have logged it",
-                () -> nodes.stream().map(node -> node.health().logHeight()).distinct().count() == 1);
+                () -> nodes.stream()
+                                .map(node -> node.health().logHeight())
+                                .distinct()
+                                .count()
+                        == 1);
         FoundEntries found = read(auction, key, List.of());
         assertThat(found.entries()).isEqualTo(Entries.NONE);
         assertThat(found.shortfall().orElseThrow()).hasMessageContaining(why).matches(ClusterException::isRefusal);

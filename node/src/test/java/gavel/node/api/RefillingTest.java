@@ -2,17 +2,12 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Client;
 import gavel.client.Bidding;
+import gavel.client.Client;
 import gavel.client.Fate;
-import gavel.core.message.LaneMessage;
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Sealer;
-import java.util.function.Predicate;
 import gavel.client.Network;
 import gavel.client.Times;
+import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
@@ -22,8 +17,12 @@ import gavel.node.NodeConfig;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -37,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -105,7 +105,11 @@ class RefillingTest {
             Digest auction = listing.id(cluster);
             Bidding bidding = network.client().bidding(auction, listing.closeNs(), 0);
             Sealer.Value withdrawal = Sealer.Value.withdrawal(
-                    new Sealer.Bidder(ANNA, 0), 0, Line.FIRST, bidding.revision().join(), Entries.NO_MARK);
+                    new Sealer.Bidder(ANNA, 0),
+                    0,
+                    Line.FIRST,
+                    bidding.revision().join(),
+                    Entries.NO_MARK);
             Entries entry = bidding.sealer().seal(List.of(withdrawal), new SecureRandom());
             assertThat(bidding.send(entry).getFirst().join()).isInstanceOf(Fate.Acknowledged.class);
 

@@ -107,7 +107,8 @@ class WrongClocksTest {
         Client client = network.client();
         assertThat(Futures.await(client.reader().account("anna", ANNA)).admissions())
                 .hasSize(1);
-        assertThat(Duration.ofNanos(read(client).timeNs().orElseThrow() - Times.nowNs()).abs())
+        assertThat(Duration.ofNanos(read(client).timeNs().orElseThrow() - Times.nowNs())
+                        .abs())
                 .isLessThan(Duration.ofMinutes(30));
         assertThat(client.clock().strays().orElseThrow()).matches("validator 2's clock is 3,... s behind the others'");
     }

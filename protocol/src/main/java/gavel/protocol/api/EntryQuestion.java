@@ -20,14 +20,14 @@ public record EntryQuestion(VerifyingKey key, Body body, Signature signature) {
      *
      * @param afterEnd whether the validator may answer only once it has logged the auction's end, and so takes no more
      * @param salt for the reply's sums
-     * @param groups the {@link SlotMarks} groups to look in, as {@link java.util.BitSet#toByteArray} has them. With none, it asks for the sums.
-     * @param known the marks in those groups that the account knows, end to end
+     * @param groups the {@link SlotPrefixes} groups to look in, as {@link java.util.BitSet#toByteArray} has them. With none, it asks for the sums.
+     * @param known the prefixes in those groups that the account knows, end to end
      */
     public record Body(int validator, boolean afterEnd, long salt, byte[] groups, byte[] known) {
         public Body {
-            if (groups.length > SlotMarks.GROUPS / Byte.SIZE || known.length % Long.BYTES != 0) {
-                throw new IllegalArgumentException("it must have at most " + SlotMarks.GROUPS
-                        + " groups, and whole marks of " + Long.BYTES + " bytes");
+            if (groups.length > SlotPrefixes.GROUPS / Byte.SIZE || known.length % Long.BYTES != 0) {
+                throw new IllegalArgumentException("it must have at most " + SlotPrefixes.GROUPS
+                        + " groups, and whole prefixes of " + Long.BYTES + " bytes");
             }
         }
     }

@@ -11,7 +11,7 @@ public final class Limits {
     public static final int LOTS = 256;
 
     /** Slots that an account may say it knows in one question about its own entries. */
-    public static final int KNOWN_MARKS = 262_144;
+    public static final int KNOWN_PREFIXES = 262_144;
 
     /** An account's own entries in one reply. */
     public static final int OWN_ENTRIES = 4_096;

@@ -8,78 +8,79 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * A set of slots in the short form in which an account and a validator compare theirs. A slot's mark is its first 8
+ * A set of slots in the short form in which an account and a validator compare theirs. A slot's prefix is its first 8
  * bytes, and its group is its first byte. They compare a sum for each group, and list only the groups that differ.
  */
-public final class SlotMarks {
+public final class SlotPrefixes {
     public static final int GROUPS = 256;
-    public static final SlotMarks NONE = new SlotMarks(LongStream.empty());
+    public static final SlotPrefixes NONE = new SlotPrefixes(LongStream.empty());
 
     /** Sorted, and each once. */
-    private final long[] marks;
+    private final long[] prefixes;
 
-    public SlotMarks(LongStream marks) {
-        long[] sorted = marks.sorted().toArray();
-        this.marks = IntStream.range(0, sorted.length)
+    public SlotPrefixes(LongStream prefixes) {
+        long[] sorted = prefixes.sorted().toArray();
+        this.prefixes = IntStream.range(0, sorted.length)
                 .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
                 .mapToLong(i -> sorted[i])
                 .toArray();
     }
 
-    public static long mark(Digest slot) {
+    public static long prefix(Digest slot) {
         return slot.w0();
     }
 
-    public static int group(long mark) {
-        return (int) (mark >>> (Long.SIZE - Byte.SIZE));
+    public static int group(long prefix) {
+        return (int) (prefix >>> (Long.SIZE - Byte.SIZE));
     }
 
-    public static SlotMarks decode(byte[] bytes) {
+    public static SlotPrefixes decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new SlotMarks(IntStream.range(0, bytes.length / Long.BYTES).mapToLong(i -> in.getLong(i * Long.BYTES)));
+        return new SlotPrefixes(
+                IntStream.range(0, bytes.length / Long.BYTES).mapToLong(i -> in.getLong(i * Long.BYTES)));
     }
 
     public byte[] encode() {
-        return pack(marks);
+        return pack(prefixes);
     }
 
     public int size() {
-        return marks.length;
+        return prefixes.length;
     }
 
-    public boolean has(long mark) {
-        return Arrays.binarySearch(marks, mark) >= 0;
+    public boolean has(long prefix) {
+        return Arrays.binarySearch(prefixes, prefix) >= 0;
     }
 
-    public SlotMarks plus(LongStream more) {
-        return new SlotMarks(LongStream.concat(Arrays.stream(marks), more));
+    public SlotPrefixes plus(LongStream more) {
+        return new SlotPrefixes(LongStream.concat(Arrays.stream(prefixes), more));
     }
 
-    public SlotMarks plus(SlotMarks more) {
-        return plus(Arrays.stream(more.marks));
+    public SlotPrefixes plus(SlotPrefixes more) {
+        return plus(Arrays.stream(more.prefixes));
     }
 
-    public SlotMarks within(BitSet groups) {
-        return new SlotMarks(Arrays.stream(marks).filter(mark -> groups.get(group(mark))));
+    public SlotPrefixes within(BitSet groups) {
+        return new SlotPrefixes(Arrays.stream(prefixes).filter(prefix -> groups.get(group(prefix))));
     }
 
     /**
      * A long for each group. Anyone can put entries with an account's key in a lane, so without a fresh salt they could
-     * choose some whose marks cancel out a real one.
+     * choose some whose prefixes cancel out a real one.
      */
     public byte[] sums(long salt) {
         long[] sums = new long[GROUPS];
-        for (long mark : marks) {
+        for (long prefix : prefixes) {
             // SplitMix64's finalizer.
-            long mixed = mark + salt;
+            long mixed = prefix + salt;
             mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
             mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
-            sums[group(mark)] += mixed ^ (mixed >>> 31);
+            sums[group(prefix)] += mixed ^ (mixed >>> 31);
         }
         return pack(sums);
     }
 
-    /** The groups in which the set with these sums may have a mark that this one lacks. */
+    /** The groups in which the set with these sums may have a prefix that this one lacks. */
     public BitSet differingGroups(byte[] otherSums, long salt) {
         if (otherSums.length != GROUPS * Long.BYTES) {
             throw new IllegalArgumentException("there must be " + GROUPS + " sums");
