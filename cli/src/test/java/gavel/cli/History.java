@@ -94,6 +94,7 @@ record History(String title, List<String> steps) {
                     player.name,
                     "{out}",
                     venue.path(player.name + ".out").toString()));
+            values.put("{exchange}", venue.exchangeKey().toString());
             backUp();
         }
 

@@ -49,6 +49,10 @@ final class Venue implements AutoCloseable {
         return folder.resolve(name);
     }
 
+    Path exchangeKey() {
+        return cluster.folder().exchangeKeyFile();
+    }
+
     /** Returns the new account's folder. */
     Path enrol(String account, int euros) {
         Path home = path(account);
@@ -59,7 +63,7 @@ final class Venue implements AutoCloseable {
 
     /** By the exchange's books. */
     Money charged(String account) {
-        SigningKey exchange = KeyFile.read(cluster.folder().exchangeKeyFile());
+        SigningKey exchange = KeyFile.read(exchangeKey());
         return Futures.await(client.reader().balances(exchange, Optional.empty())).stream()
                 .filter(balance -> balance.account().equals(account))
                 .findFirst()

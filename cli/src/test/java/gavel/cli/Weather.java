@@ -110,14 +110,14 @@ final class Weather implements SocketWatcher {
 
             @Override
             public void send(List<Peer> to, Message message) {
-                CountDownLatch batches = apart;
-                if (batches.getCount() == 0) {
+                if (apart.getCount() == 0) {
                     host.send(to, message);
-                } else if (message instanceof LaneMessage.Tick tick
-                        && tick.batch().isPresent()
-                        && proposers.add(this)) {
-                    batches.countDown();
+                    return;
                 }
+                if (message instanceof LaneMessage.Tick tick && tick.batch().isPresent() && proposers.add(this)) {
+                    apart.countDown();
+                }
+                host.after(Duration.ofMillis(10), () -> send(to, message));
             }
         };
     }

@@ -6,6 +6,7 @@ import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.Bids;
@@ -61,17 +62,24 @@ abstract class Sending extends TraderAction {
         // A large file takes about as long to read as the cluster does.
         CompletableFuture<Bids> found = CompletableFuture.supplyAsync(
                 () -> {
-                    Bids bids = trader.bids(which.meant(client, trader));
-                    bids.getReady();
-                    return bids;
+                    Bids meant = trader.bids(which.meant(client, trader));
+                    meant.getReady();
+                    return meant;
                 },
                 Thread::startVirtualThread);
         Request request = request(trader);
+        Bids bids = Futures.join(found);
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
-            outcome = Futures.join(found).send(request, consent(), bar);
+            outcome = bids.send(request, consent(), bar);
         } catch (NothingSent e) {
             throw explained(e);
+        } catch (ClusterException e) {
+            if (e.isRefusal() || !(request instanceof Request.Place) || consent().kinds().contains(Slip.Kind.UNREAD)) {
+                throw e;
+            }
+            throw new Failure(
+                    Exit.UNAVAILABLE, e.getMessage() + ". Give the command again, or bid without a read with --allow unread");
         }
         report(client, outcome);
         return finish(outcome);
@@ -82,9 +90,7 @@ abstract class Sending extends TraderAction {
                         refusal.mistakes().stream(),
                         refusal.slips().stream().map(slip -> slip.message() + ". " + Allowances.remedy(slip)))
                 .toList();
-        boolean canPass = refusal.mistakes().isEmpty()
-                && refusal.slips().stream().allMatch(slip -> slip.kind() == Slip.Kind.UNREAD);
-        return new Failure(canPass ? Exit.UNAVAILABLE : Exit.BAD_INPUT, Mistakes.describe("nothing was sent", faults));
+        return new Failure(Exit.BAD_INPUT, Mistakes.describe("nothing was sent", faults));
     }
 
     private Exit finish(Outcome outcome) {

@@ -39,13 +39,18 @@ public abstract class TraderAction extends ClusterAction {
 
     /** Passes on what the states of the bids do not say, and returns the exit code that it calls for. */
     final Exit tell(Caveats caveats) {
-        caveats.notes().forEach(this::note);
-        caveats.alerts().forEach(this::note);
+        caveats.notes().forEach(this::remark);
+        caveats.alerts().forEach(this::remark);
         caveats.doubt().ifPresent(why -> note("These states are as last stored, and may be out of date: " + why + "."));
         if (!caveats.alerts().isEmpty()) {
             return Exit.FAILED;
         }
         return caveats.doubt().isPresent() ? Exit.UNAVAILABLE : Exit.OK;
+    }
+
+    /** Makes a sentence of what the library says. */
+    final void remark(String words) {
+        note(Character.toUpperCase(words.charAt(0)) + words.substring(1) + ".");
     }
 
     @Override
