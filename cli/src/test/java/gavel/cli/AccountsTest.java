@@ -24,7 +24,7 @@ class AccountsTest extends Market {
         ok("exchange suspend keys");
         ok("exchange readmit keys");
         ok("exchange list %s --name keys-3 --close +1h", file("lots", LOTS));
-        assertThat(run("bid place north 40 --further --auction keys-2").err()).contains("suspended");
+        assertThat(run("bid place north 40 --further --auction keys-2").err()).contains("not admitted");
         ok("bid place north 30 --auction keys-3");
         ok("exchange cancel keys --reason Done");
         ok("exchange cancel keys-2 --reason Done");

@@ -6,7 +6,6 @@ import gavel.client.Futures;
 import gavel.core.Peer;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +21,9 @@ class ArchivedBidsTest extends Market {
         ok("auction results --wait");
         ok("exchange settlement");
         ok("exchange change-key old %s", json("account new-key").path("key").asText());
-        Path keysOnly = copy();
-        Files.move(keysOnly.resolve("bids"), folder.resolve("lost"));
+        Path keysOnly = folder.resolve("bare");
+        ok("account create old --dir %s --from-key %s", keysOnly, folder.resolve("old/key-1.json"));
+        ok("account create old --dir %s --from-key %s", keysOnly, folder.resolve("old/key-2.json"));
         List<Node> nodes = new ArrayList<>();
         try {
             for (Path config : archiveEverywhere()) {
@@ -31,11 +31,12 @@ class ArchivedBidsTest extends Market {
             }
             Ran ran = onceCurrent(() -> run("bid list"), it -> it.exit() == Exit.UNAVAILABLE.code());
             assertThat(ran.out()).contains("200.00", "1 acknowledged");
-            assertThat(ran.err()).contains("as last stored", "archived");
+            assertThat(ran.err()).contains("as the folder last knew them", "archived");
             assertThat(ran.exit()).isEqualTo(Exit.FAILED.code());
             Ran receipt = onceCurrent(
                     () -> run("bid receipt north --out %s", folder.resolve("receipt.json")),
                     it -> it.exit() == Exit.UNAVAILABLE.code());
+            assertThat(receipt.exit()).as(receipt.toString()).isZero();
             assertThat(receipt.err()).contains("archived").doesNotContain("another key");
             Ran bare = onceCurrent(
                     () -> run("bid list --account %s", keysOnly), it -> it.exit() == Exit.UNAVAILABLE.code());

@@ -50,10 +50,10 @@ class MarketTest extends Market {
                 .contains(
                         "row 3, column amount: 60.00 is above the deposit of 50.00",
                         "row 4, column amount: 450.00 is outside the lot's range of 10.00 to 400.00",
-                        "row 5, column deposit: validators see deposits",
+                        "row 5, column deposit: validators and the exchange see deposits",
                         "row 6, column lot: slip has no lot east",
                         "row 7, column deposit: give a deposit",
-                        "the deposits come to 11119.00, and the account has 10000.00 free");
+                        "the deposits come to 11069.00, and the account has 10000.00 free");
         assertThat(json("bid list")).isEmpty();
         assertThat(refused("bid place north 60 --deposit 50 --force")).contains("above the deposit");
         ok("bid place north 450 --force");

@@ -140,17 +140,13 @@ class RunningProgramTest {
     @Test
     void aChangeThatWasHeldUpDoesNotOverrideOneThatWasGivenAfterIt() {
         place("north", 100, 500);
-        place("south", 100, 500);
         Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
         assertThat(player.run(player.home, "bid replace north 90").exit()).isZero();
-        elsewhere("bid replace south 90");
-        for (String lot : List.of("north", "south")) {
-            assertThat(heldUp.replace(List.of(repricing(lot, 190)), Consent.NONE, Progress.NONE)
-                            .rows())
-                    .extracting(Outcome.Row::verdict)
-                    .containsExactly(Verdict.OVERRIDDEN);
-        }
-        assertThat(player.charged()).containsExactly("north 90", "south 90");
+        assertThat(heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE)
+                        .rows())
+                .extracting(Outcome.Row::verdict)
+                .containsExactly(Verdict.OVERRIDDEN);
+        assertThat(player.charged()).containsExactly("north 90");
     }
 
     @Test

@@ -110,11 +110,11 @@ final class Weather implements SocketWatcher {
 
             @Override
             public void send(List<Peer> to, Message message) {
-                if (apart.getCount() == 0) {
+                if (apart.getCount() == 0 || !(message instanceof LaneMessage.Tick tick)) {
                     host.send(to, message);
                     return;
                 }
-                if (message instanceof LaneMessage.Tick tick && tick.batch().isPresent() && proposers.add(this)) {
+                if (tick.batch().isPresent() && proposers.add(this)) {
                     apart.countDown();
                 }
                 host.after(Duration.ofMillis(10), () -> send(to, message));
@@ -143,7 +143,7 @@ final class Weather implements SocketWatcher {
         }
     }
 
-    /** Validators hear nothing of each other until so many have each taken entries. */
+    /** Validators hear nothing of each other's batches until so many have each taken entries. */
     void keepApart(int validators) {
         proposers.clear();
         apart = new CountDownLatch(validators);

@@ -75,11 +75,14 @@ abstract class Sending extends TraderAction {
         } catch (NothingSent e) {
             throw explained(e);
         } catch (ClusterException e) {
-            if (e.isRefusal() || !(request instanceof Request.Place) || consent().kinds().contains(Slip.Kind.UNREAD)) {
+            if (e.isRefusal()
+                    || !(request instanceof Request.Place)
+                    || consent().kinds().contains(Slip.Kind.UNREAD)) {
                 throw e;
             }
             throw new Failure(
-                    Exit.UNAVAILABLE, e.getMessage() + ". Give the command again, or bid without a read with --allow unread");
+                    Exit.UNAVAILABLE,
+                    e.getMessage() + ". Give the command again, or bid without a read with --allow unread");
         }
         report(client, outcome);
         return finish(outcome);
