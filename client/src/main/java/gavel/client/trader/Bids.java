@@ -161,6 +161,10 @@ public final class Bids {
 
     /** A row needs no key, so it is asked for even if the entries could not be. */
     private Survey.Reading read(Progress progress) {
+        if (auction.look(view -> view.present().readNs() == 0)) {
+            // A new machine has every receipt to fetch, and a shared read tells nobody how far it is.
+            var _ = new ListingRead(trader, auction.info()).read(progress);
+        }
         Survey.Reading reading = Survey.await(auction.survey.start());
         if (auction.info().stage() == Stage.SETTLED) {
             try {

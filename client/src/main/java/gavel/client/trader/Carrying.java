@@ -98,7 +98,7 @@ final class Carrying {
         Revision revision = Revision.copyOf(word.precedence.revision());
         if (line.suspect().equals(Optional.of(word))) {
             // A thief may have dated it so far ahead that the trader could never change it.
-            Revision now = Revision.at(planner.setting.timeNs());
+            Revision now = planner.setting.timing().revision();
             revision = Planner.above(line, new Revision(Math.min(revision.value(), now.value())));
         }
         planner.send(new Draft(

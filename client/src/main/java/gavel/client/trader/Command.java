@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.ClusterException;
+import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
@@ -41,20 +42,21 @@ final class Command {
     private final Progress progress;
     private final Duration patience;
     private final long givenNs;
-    private final long stopwatchNs = System.nanoTime();
+    private final long stopwatchNs;
 
     Command(Trader trader, Consent consent, Progress progress, Duration patience) {
         this.consent = consent;
         this.progress = progress;
         this.patience = patience;
-        this.givenNs = trader.nowNs();
+        this.givenNs = trader.givenNs();
+        this.stopwatchNs = System.nanoTime() - Math.max(0, Times.nowNs() - givenNs);
     }
 
     Plan plan(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, true);
         OwnAuction auction = read.auction();
         Planner.Planned planned = auction.trader.stores.look(
-                () -> Planner.plan(auction.setting(read.soFar(), givenNs, Optional.empty()), request, consent));
+                () -> Planner.plan(auction.setting(read.soFar(), givenNs, age()), request, consent));
         var _ = auction.trader.stores.flush();
         return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt());
     }
@@ -62,11 +64,11 @@ final class Command {
     Outcome send(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, false);
         Survey.Reading reading = read.soFar();
-        Stored stored = store(read.auction(), request, reading, Optional.empty());
+        Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = Survey.await(read.answer(), LONGER);
             requireReady(read.auction(), request, reading);
-            stored = store(read.auction(), request, reading, Optional.empty());
+            stored = store(read.auction(), request, reading);
         }
         if (!stored.planned().isClean()) {
             var _ = addressed.trader.stores.flush();
@@ -80,7 +82,7 @@ final class Command {
     void finish(OwnAuction auction) {
         Survey.Reading reading = auction.canPlan() ? auction.survey.last() : Survey.await(auction.survey.start());
         if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, reading, Optional.empty(), Planner::finishing));
+            var _ = deliver(store(auction, reading, Planner::finishing));
         }
     }
 
@@ -104,24 +106,24 @@ final class Command {
         return new Read(auction, answer, reading);
     }
 
+    private Duration age() {
+        return Duration.ofNanos(System.nanoTime() - stopwatchNs);
+    }
+
     private static Duration brief(OwnAuction auction) {
-        long nowNs = auction.trader.client.clock().runningNs().orElseGet(auction.trader::nowNs);
+        long nowNs = auction.trader.client.clock().runningNs().orElseGet(Times::nowNs);
         return auction.info().closeNs() - nowNs < NEAR_CLOSE.toNanos() ? BRIEF_NEAR_CLOSE : BRIEF;
     }
 
-    private Stored store(OwnAuction auction, Request request, Survey.Reading reading, Optional<Duration> renewedAfter) {
-        return store(auction, reading, renewedAfter, setting -> Planner.plan(setting, request, consent));
+    private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
+        return store(auction, reading, setting -> Planner.plan(setting, request, consent));
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    private Stored store(
-            OwnAuction auction,
-            Survey.Reading reading,
-            Optional<Duration> renewedAfter,
-            Function<Setting, Planner.Planned> planner) {
+    private Stored store(OwnAuction auction, Survey.Reading reading, Function<Setting, Planner.Planned> planner) {
         auction.sender.collect();
         return auction.store.write(() -> {
-            Setting setting = auction.setting(reading, givenNs, renewedAfter);
+            Setting setting = auction.setting(reading, givenNs, age());
             Planner.Planned planned = planner.apply(setting);
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
             List<Fact.Sealed> sealed = auction.trader.sealing(auction.id).seal(drafts, auction.key(), setting);
@@ -173,8 +175,7 @@ final class Command {
         try {
             Request pinned = Renewal.pinned(request, first);
             Read read = read(addressed, pinned, false);
-            Duration since = Duration.ofNanos(System.nanoTime() - stopwatchNs);
-            Stored stored = store(read.auction(), pinned, read.soFar(), Optional.of(since));
+            Stored stored = store(read.auction(), pinned, read.soFar());
             return stored.planned().isClean() ? Renewal.merged(request, first, deliver(stored)) : first;
         } catch (ClusterException | IllegalArgumentException | UncheckedIOException _) {
             // The first entries are stored, and their verdicts say that they are not confirmed.

@@ -19,7 +19,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     /** Returns why a quorum has not shown everything, if it has not. */
-    Optional<ClusterException> read() {
+    Optional<ClusterException> read(Progress progress) {
         if (trader.stores.look(
                 () -> store().words().isComplete() && store().words().terms().isPresent())) {
             return Optional.empty();
@@ -28,7 +28,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
             CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
             var _ = trader.keys.withAny(key -> take(entries(key), terms).complete());
             if (!auction.hasEnded()) {
-                trader.sender(auction.id()).lookUp();
+                trader.sender(auction.id()).lookUp(progress);
             }
             return Optional.empty();
         } catch (ClusterException e) {

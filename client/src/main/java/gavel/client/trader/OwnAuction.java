@@ -75,8 +75,7 @@ final class OwnAuction {
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
     }
 
-    /** @param renewedAfter if the request is being renewed, how long ago it was given */
-    Setting setting(Survey.Reading reading, long givenNs, Optional<Duration> renewedAfter) {
+    Setting setting(Survey.Reading reading, long givenNs, Duration age) {
         View view = view();
         ClusterClock clock = trader.client.clock();
         long readNs = view.listings().stream().mapToLong(Words::readNs).max().orElse(0);
@@ -87,11 +86,7 @@ final class OwnAuction {
                 new KeySecrets(key(), id),
                 trader.catalogue.admitted().deposit(),
                 funds(reading, Optional.of(id)),
-                timeNs - renewedAfter.map(Duration::toNanos).orElse(0L),
-                clock.runningNs().isPresent(),
-                renewedAfter.isPresent(),
-                givenNs,
-                trader.nowNs(),
+                new Timing(givenNs, age, timeNs, clock.runningNs().isPresent()),
                 reading.doubt()
                         .filter(_ -> !survey.wasEverWhole())
                         .map(why ->

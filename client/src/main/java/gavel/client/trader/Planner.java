@@ -115,17 +115,11 @@ final class Planner {
 
     /** Gives the line a new last word, unless it has had a later one while this request waited. */
     void say(LineView line, Optional<Money> amount, Money deposit, long mark, String reference) {
-        Revision now = Revision.at(setting.timeNs());
-        if (line.top().filter(top -> isLater(top, now)).isEmpty()) {
-            send(new Draft(line.id(), above(line, now), mark, amount, deposit, reference, setting.timed()));
+        Timing timing = setting.timing();
+        if (line.top().filter(timing::isBefore).isEmpty()) {
+            send(new Draft(
+                    line.id(), above(line, timing.revision()), mark, amount, deposit, reference, timing.timed()));
         }
-    }
-
-    /** Revisions cannot show this of a new request, since a word that was given just before it may have a higher one. */
-    private boolean isLater(Word word, Revision now) {
-        return word.sealed
-                .map(own -> own.givenNs() > setting.givenNs() && own.givenNs() <= setting.nowNs())
-                .orElse(setting.renewal() && word.precedence.revision() > now.value());
     }
 
     /** Only a thief would use the highest revision. A withdrawal still overrides it. */

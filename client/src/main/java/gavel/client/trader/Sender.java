@@ -81,12 +81,12 @@ final class Sender {
     }
 
     /** Asks for the receipts of the entries in doubt, and sends none. */
-    void lookUp() {
+    void lookUp(Progress progress) {
         collect();
         List<Word> inDoubt = stores.look(() -> store.words().unproven().stream()
                 .filter(word -> !word.hasFailed() && !onTheirWay.containsKey(word))
                 .toList());
-        ask(inDoubt, Progress.NONE, run -> bidding().lookUp(run));
+        ask(inDoubt, progress, run -> bidding().lookUp(run));
     }
 
     /** Asks for each entry's row, after the settlement. */

@@ -188,7 +188,7 @@ final class Survey {
         due.forEach(listing -> reads.computeIfAbsent(
                 listing,
                 _ -> CompletableFuture.supplyAsync(
-                        () -> new ListingRead(trader, listing).read(), Thread::startVirtualThread)));
+                        () -> new ListingRead(trader, listing).read(Progress.NONE), Thread::startVirtualThread)));
         return due;
     }
 

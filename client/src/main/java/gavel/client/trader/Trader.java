@@ -36,7 +36,7 @@ public final class Trader {
         this(client, folder, InstantSource.system());
     }
 
-    /** @param given says when a request was given. Of two that overlap in one folder, the later stands */
+    /** @param given says when a request was given. Of two that overlap, the later stands */
     public Trader(Client client, AccountFolder folder, InstantSource given) {
         this(client, folder, given, false);
     }
@@ -132,7 +132,7 @@ public final class Trader {
         return new Sealing(client.cluster(), auction, shard);
     }
 
-    long nowNs() {
+    long givenNs() {
         return Times.toNs(given.instant());
     }
 

@@ -21,6 +21,7 @@ import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -159,6 +160,9 @@ final class PaperAuction {
         /** How far this machine's clock is ahead. */
         long aheadNs;
 
+        /** How long each request is held up before it is planned. */
+        Duration age = Duration.ZERO;
+
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
         private long readNs;
@@ -225,11 +229,7 @@ final class PaperAuction {
                     new KeySecrets(key, id),
                     Optional.empty(),
                     new Funds(funds, view.present().heldCents()),
-                    readNs,
-                    way != Way.OUTAGE,
-                    false,
-                    timeNs + aheadNs,
-                    timeNs + aheadNs,
+                    new Timing(timeNs + aheadNs - age.toNanos(), age, readNs, way != Way.OUTAGE),
                     Optional.empty(),
                     Optional.empty(),
                     writeOnly);

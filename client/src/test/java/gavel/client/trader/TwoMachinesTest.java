@@ -223,6 +223,16 @@ class TwoMachinesTest {
         assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, planned))).containsExactly(Verdict.OVERRIDDEN);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aChangeThatWasHeldUpGivesWayToOneThatWasGivenMeanwhile(Other kind) {
+        main.send(place("north", 100));
+        other(kind).send(replace("north", 50));
+        main.age = Duration.ofMillis(1_500);
+        assertThat(verdicts(main.send(replace("north", 190)))).containsExactly(Verdict.OVERRIDDEN);
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
     @Test
     void aWriteOnlyBidIsListedElsewhereWithoutItsAmountAndCanBeWithdrawnThere() {
         main.writeOnly = true;
