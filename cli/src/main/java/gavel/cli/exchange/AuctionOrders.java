@@ -184,8 +184,8 @@ final class AuctionOrders {
             if (isInherited(client, old.name())) {
                 throw refusal(
                         client,
-                        ("nothing was changed: an earlier cluster may have had a %s, so that name cannot be listed again."
-                                        + " Cancel it by its id, %s, and list the lots under another name")
+                        ("nothing was changed: the name %s cannot be listed again, since an earlier cluster used it or"
+                                        + " 'gavel exchange recall' has yet to rule that out. You can cancel %s, and list the lots under another name")
                                 .formatted(old.name(), old.id()));
             }
             if (!earlier && !old.hasEnded() && listing.closeNs() < old.closeNs()) {
