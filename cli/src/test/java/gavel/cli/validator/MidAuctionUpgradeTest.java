@@ -47,9 +47,7 @@ class MidAuctionUpgradeTest {
     static final List<String> ACKNOWLEDGED_LOTS = LOTS.subList(0, LOTS.size() - 1);
     static final String IN_FLIGHT = "lot,amount,reference\nin-flight,77,in-flight\n";
 
-    private static final List<String> SEALED = List.of("slot", "account", "amount", "deposit", "order", "replaces");
-    private static final List<String> JUDGED =
-            Stream.concat(SEALED.stream(), Stream.of("status")).toList();
+    private static final List<String> JUDGED = List.of("slot", "account", "amount", "deposit", "order", "replaces", "status");
 
     private final String release;
 
@@ -91,34 +89,39 @@ class MidAuctionUpgradeTest {
     }
 
     @Test
-    void biddingGoesOnAndTheOldBidsKeepTheirRanks() throws Exception {
+    void theOldBidsKeepTheirRanksAndBiddingGoesOnInANewAuction() throws Exception {
         admin.start(CONFIGS);
         eventually(() -> assertThat(admin.ok("exchange accounts --csv" + EXCHANGE))
                 .contains("\nanna,8500.00,1500.00,0.00,", "\ndirk,8360.00,1500.00,140.00,"));
-        Files.writeString(folder.resolve("in-flight.csv"), IN_FLIGHT);
-        admin.ok("bid send @in-flight.csv --auction open" + as("emil"));
         Files.writeString(folder.resolve("ties.csv"), "lot,amount,reference\ntied,200,tied\nlast,150,last\n");
-        admin.ok("bid send @ties.csv --auction open" + as("emil"));
-        admin.ok("bid replace later 290 --auction open" + as("bert"));
-        admin.ok("bid withdraw later --auction open" + as("cora"));
+        if (ReleasesTest.predatesLines(release)) {
+            for (String command : List.of("bid send @ties.csv", "bid replace later 290", "bid withdraw later")) {
+                admin.refused(command + " --auction open" + as("cora"), 1, ReleasesTest.TAKES_NO_ENTRIES);
+            }
+        }
+        ReleaseMaker.listForGood(folder, "next", "tied", "last");
+        admin.ok("bid send @ties.csv --auction next" + as("emil"));
+        admin.ok("bid send @ties.csv --auction next" + as("cora"));
+        admin.ok("bid replace tied 190 --auction next" + as("emil"));
+        admin.ok("bid withdraw tied --auction next" + as("cora"));
 
         admin.restartAt(CLOSE.minusSeconds(3), CONFIGS);
         assertThat(results())
-                .contains("tied,sold,cora,200.00,0.00,5,", "last,sold,dirk,150.00,0.00,5,")
+                .contains("tied,sold,cora,200.00,0.00,4,", "last,sold,dirk,150.00,0.00,4,")
                 .contains("replaced,sold,bert,250.00,0.00,3,", "withdrawn,sold,cora,120.00,0.00,3,")
-                .contains("later,sold,dirk,300.00,0.00,5,", "in-flight,sold,emil,77.00,0.00,1,");
+                .contains("later,sold,bert,310.00,0.00,3,");
         for (String lot : ACKNOWLEDGED_LOTS) {
-            assertThat(rowsNow(lot, SEALED))
-                    .as(lot)
-                    .startsWith(rowsThen(lot, SEALED).toArray(String[]::new));
+            assertThat(rowsNow(lot, JUDGED)).as(lot).isEqualTo(rowsThen(lot, JUDGED));
         }
+        assertThat(admin.ok("auction results --wait --csv --auction next" + CLUSTER))
+                .contains("tied,sold,emil,190.00,0.00,4,", "last,sold,emil,150.00,0.00,2,");
 
         admin.restartAt(Instant.now(), CONFIGS);
         assertAuditedWithEveryReceiptCounted();
-        assertThat(admin.ok("bid list --auction open" + as("cora"))).contains("won", "lost", "withdrawn");
+        assertThat(admin.ok("bid list --auction open" + as("cora"))).contains("won", "lost");
         eventually(() -> assertThat(admin.ok("exchange accounts --csv" + EXCHANGE))
-                .contains("\nanna,10000.00,0.00,0.00,", "\nbert,9750.00,0.00,250.00,", "\ncora,9680.00,0.00,320.00,")
-                .contains("\ndirk,9410.00,0.00,590.00,", "\nemil,9923.00,0.00,77.00,"));
+                .contains("\nanna,10000.00,0.00,0.00,", "\nbert,9440.00,0.00,560.00,", "\ncora,9680.00,0.00,320.00,")
+                .contains("\ndirk,9710.00,0.00,290.00,", "\nemil,9660.00,0.00,340.00,"));
     }
 
     @Test

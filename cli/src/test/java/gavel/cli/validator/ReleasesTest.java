@@ -46,7 +46,9 @@ class ReleasesTest {
     /** Of the auctions that are left open. It is reached by setting the validators' clocks. */
     static final Instant CLOSE = Instant.parse("2199-01-01T00:00:00Z");
 
-    /** One for each of the ten entries of a settled auction, however often it was sent. */
+    static final String TAKES_NO_ENTRIES = "before 4.0.0";
+
+ /** One for each of the ten entries of a settled auction, however often it was sent. */
     private static final String ROWS = " 2 withdrawn, 1 applied, 1 won, 6 lost\n";
 
     private final String release;
@@ -67,6 +69,10 @@ class ReleasesTest {
             assertThat(names).as("the releases that have files here").contains(Release.VERSION);
             return names;
         }
+    }
+
+    static boolean predatesLines(String release) {
+        return release.matches("[123]\\..*");
     }
 
     @BeforeEach
@@ -131,11 +137,17 @@ class ReleasesTest {
         eventually(() ->
                 assertThat(admin.ok("exchange accounts --csv" + EXCHANGE)).contains("\nanna,6199.50,3500.00,300.50,"));
         assertThat(admin.ok("bid list --auction open" + ANNA)).contains("150.25", "acknowledged", "replaced");
-        admin.ok("bid replace a 160 --auction open" + ANNA);
+        if (predatesLines(release)) {
+            admin.refused("bid replace a 160 --auction open" + ANNA, 1, TAKES_NO_ENTRIES);
+        }
+        ReleaseMaker.listForGood(folder, "next", "north");
+        admin.ok("bid place north 170 --auction next" + ANNA);
+        admin.ok("bid replace north 160 --auction next" + ANNA);
 
         admin.restartAt(CLOSE, CONFIGS);
         assertThat(admin.ok("auction results --wait --csv --auction open" + CLUSTER))
-                .contains("north,sold,anna,160.00,0.00,4,", "south,sold,anna,30.00,0.00,7,");
+                .contains("north,sold,anna,150.25,0.00,3,", "south,sold,anna,30.00,0.00,7,");
+        assertThat(admin.ok("auction results --wait --csv --auction next" + CLUSTER)).contains("north,sold,anna,160.00,0.00,2,");
         assertThat(Folders.walk(folder)).noneMatch(path -> path.toString().contains(".damaged-"));
     }
 
