@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds an entry by its very bytes among all the batches that this process holds, so that a client's second copy costs
  * a lookup. It goes by the leaf and never by the slot, or a twin with a broken signature could keep a bid out. It takes
- * about 20 bytes an entry, and grows in small steps so that no insertion stalls its thread.
+ * 10 to 18 bytes an entry, and grows in small steps so that no insertion stalls its thread.
  */
 final class LeafIndex {
     private static final int PART_BITS = 8;
@@ -106,9 +106,7 @@ final class LeafIndex {
                 partSizes[which] += part[at] == 0 ? 1 : 0;
                 part[at] = hash << Integer.SIZE | (run.first + i);
             }
-            if (partSizes[which] * 2 > part.length) {
-                parts[which] = SlotTable.doubled(part);
-            }
+            parts[which] = SlotTable.withRoom(part, partSizes[which]);
         }
     }
 

@@ -64,9 +64,7 @@ public final class SlotTable {
         long[] words = {slot.w0(), slot.w1(), slot.w2(), slot.w3()};
         System.arraycopy(words, 0, page(number), offset(number), SLOT_WORDS);
         part[at] = hash << Integer.SIZE | (number + 1);
-        if (++partSizes[which] * 2 > part.length) {
-            parts[which] = doubled(part);
-        }
+        parts[which] = withRoom(part, ++partSizes[which]);
         return number;
     }
 
@@ -95,8 +93,14 @@ public final class SlotTable {
         }
     }
 
-    /** A table twice as large, of cells that have their hash in the upper half. */
-    public static long[] doubled(long[] part) {
+    /**
+     * These cells, which have their hash in the upper half, or twice as many if over seven eighths are used. A search
+     * reads neighbouring cells and nothing else, so a full table costs little time, and a process has several for each entry.
+     */
+    public static long[] withRoom(long[] part, int used) {
+        if (8L * used <= 7L * part.length) {
+            return part;
+        }
         long[] larger = new long[2 * part.length];
         Arrays.stream(part).filter(cell -> cell != 0).forEach(cell -> {
             int at = (int) (cell >>> Integer.SIZE) & (larger.length - 1);

@@ -56,8 +56,8 @@ final class Lines implements LineRules.Table {
             if (disordered.get(last) || overrides(last, slot)) {
                 disordered.set(slot);
             }
-        } else if (++partSizes[which] * 2 > part.length) {
-            parts[which] = SlotTable.doubled(part);
+        } else {
+ parts[which] = SlotTable.withRoom(part, ++partSizes[which]);
         }
     }
 
