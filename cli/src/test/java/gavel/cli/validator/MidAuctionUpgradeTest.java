@@ -47,7 +47,8 @@ class MidAuctionUpgradeTest {
     static final List<String> ACKNOWLEDGED_LOTS = LOTS.subList(0, LOTS.size() - 1);
     static final String IN_FLIGHT = "lot,amount,reference\nin-flight,77,in-flight\n";
 
-    private static final List<String> JUDGED = List.of("slot", "account", "amount", "deposit", "order", "replaces", "status");
+    private static final List<String> JUDGED =
+            List.of("slot", "account", "amount", "deposit", "order", "replaces", "status");
 
     private final String release;
 
@@ -109,9 +110,10 @@ class MidAuctionUpgradeTest {
         assertThat(results())
                 .contains("tied,sold,cora,200.00,0.00,4,", "last,sold,dirk,150.00,0.00,4,")
                 .contains("replaced,sold,bert,250.00,0.00,3,", "withdrawn,sold,cora,120.00,0.00,3,")
-                .contains("later,sold,bert,310.00,0.00,3,");
+                .contains("later,sold,bert,310.00,0.00,3,")
+                .doesNotContain("in-flight,sold");
         for (String lot : ACKNOWLEDGED_LOTS) {
-            assertThat(rowsNow(lot, JUDGED)).as(lot).isEqualTo(rowsThen(lot, JUDGED));
+            assertThat(rowsNow(lot)).as(lot).isEqualTo(rowsThen(lot));
         }
         assertThat(admin.ok("auction results --wait --csv --auction next" + CLUSTER))
                 .contains("tied,sold,emil,190.00,0.00,4,", "last,sold,emil,150.00,0.00,2,");
@@ -129,7 +131,7 @@ class MidAuctionUpgradeTest {
         admin.restartAt(CLOSE.plusSeconds(60), Arrays.copyOfRange(CONFIGS, 2, CONFIGS.length));
         assertThat(results()).contains("tied,sold,cora,200.00,0.00,4,", "later,sold,bert,310.00,0.00,3,");
         for (String lot : ACKNOWLEDGED_LOTS) {
-            assertThat(rowsNow(lot, JUDGED)).as(lot).isEqualTo(rowsThen(lot, JUDGED));
+            assertThat(rowsNow(lot)).as(lot).isEqualTo(rowsThen(lot));
         }
 
         admin.restartAt(Instant.now(), CONFIGS);
@@ -164,20 +166,21 @@ class MidAuctionUpgradeTest {
                         .contains("COUNTED"));
     }
 
-    private List<String> rowsThen(String lot, List<String> columns) {
-        return layout(columns).read(folder.resolve(lot + ".rows")).rows();
+    private List<String> rowsThen(String lot) {
+        return layout().read(folder.resolve(lot + ".rows")).rows();
     }
 
-    private List<String> rowsNow(String lot, List<String> columns) {
+    private List<String> rowsNow(String lot) {
         String csv = admin.ok("auction rows " + lot + " --csv --auction open" + CLUSTER);
-        return layout(columns).read(lot, csv.getBytes(StandardCharsets.UTF_8)).rows();
+        return layout().read(lot, csv.getBytes(StandardCharsets.UTF_8)).rows();
     }
 
-    private static Sheet.Layout<String> layout(List<String> columns) {
+    private static Sheet.Layout<String> layout() {
         return new Sheet.Layout<>(
-                columns,
+                JUDGED,
                 List.of(),
-                row -> columns.stream()
+                List.of("stamp", "auction", "version"),
+                row -> JUDGED.stream()
                         .map(column -> row.text(column, Function.identity()).orElse("-"))
                         .collect(Collectors.joining(" ")));
     }

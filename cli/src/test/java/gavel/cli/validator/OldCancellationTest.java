@@ -86,9 +86,10 @@ class OldCancellationTest {
         String list = "bid list --csv --auction " + cancelled + MidAuctionUpgradeTest.as("anna");
         admin.start(Arrays.copyOf(all, 6));
         eventually(() -> assertThat(admin.ok(list).lines()).hasSize(1));
+        assertThat(admin.gavel(list).notes()).doesNotContain("more entries");
 
         admin.start(Arrays.copyOfRange(all, 6, 8));
-        eventually(() -> assertThat(admin.ok(list).lines()).hasSizeGreaterThan(1));
+        eventually(() -> assertThat(admin.gavel(list).notes()).contains("has 1 more entries"));
     }
 
     private void loseTheAuction(Path store) {

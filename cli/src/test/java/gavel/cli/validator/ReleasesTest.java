@@ -48,7 +48,7 @@ class ReleasesTest {
 
     static final String TAKES_NO_ENTRIES = "before 4.0.0";
 
- /** One for each of the ten entries of a settled auction, however often it was sent. */
+    /** One for each of the ten entries of a settled auction, however often it was sent. */
     private static final String ROWS = " 2 withdrawn, 1 applied, 1 won, 6 lost\n";
 
     private final String release;
@@ -147,7 +147,8 @@ class ReleasesTest {
         admin.restartAt(CLOSE, CONFIGS);
         assertThat(admin.ok("auction results --wait --csv --auction open" + CLUSTER))
                 .contains("north,sold,anna,150.25,0.00,3,", "south,sold,anna,30.00,0.00,7,");
-        assertThat(admin.ok("auction results --wait --csv --auction next" + CLUSTER)).contains("north,sold,anna,160.00,0.00,2,");
+        assertThat(admin.ok("auction results --wait --csv --auction next" + CLUSTER))
+                .contains("north,sold,anna,160.00,0.00,2,");
         assertThat(Folders.walk(folder)).noneMatch(path -> path.toString().contains(".damaged-"));
     }
 

@@ -194,7 +194,7 @@ class StoreTest {
         String owner;
         try (Database database = data.open(cluster, SELF)) {
             owner = new String(database.get(key).orElseThrow(), US_ASCII);
-            byte[] earlier = owner.replaceFirst("(\"version\" ?:) 3", "$1 2").getBytes(US_ASCII);
+            byte[] earlier = owner.replaceFirst("(\"version\" ?:) 4", "$1 3").getBytes(US_ASCII);
             assertThat(earlier).asString(US_ASCII).isNotEqualTo(owner);
             database.write(List.of(new Database.Put(key, earlier)), true);
             database.flush();

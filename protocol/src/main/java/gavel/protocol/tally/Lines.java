@@ -57,7 +57,7 @@ final class Lines implements LineRules.Table {
                 disordered.set(slot);
             }
         } else {
- parts[which] = SlotTable.withRoom(part, ++partSizes[which]);
+            parts[which] = SlotTable.withRoom(part, ++partSizes[which]);
         }
     }
 
