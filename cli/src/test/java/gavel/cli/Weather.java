@@ -42,7 +42,7 @@ final class Weather implements SocketWatcher {
         OUTAGE,
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
-        /** They say of an auction's stage that they hear no quorum. */
+        /** They answer everything, and say that they hear no quorum. */
         STALE,
         /** As many as may lie give a time a year ahead, list no true entry, and list those that were held. */
         LIAR_AHEAD,
@@ -89,7 +89,7 @@ final class Weather implements SocketWatcher {
             lie(Digest.fromHex(read.group(1)), now().plus(Duration.ofDays(early ? 365 : -365)), request);
             return false;
         }
-        if (faults.contains(Fault.STALE) && address.matches("/v1/auctions(/[^/]*)?")) {
+        if (faults.contains(Fault.STALE)) {
             request.markWithoutQuorum();
         }
         boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))

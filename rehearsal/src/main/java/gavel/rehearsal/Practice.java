@@ -4,7 +4,7 @@ import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Times;
-import gavel.client.former.AccountFolder;
+import gavel.client.trader.AccountFolder;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Instruction;
