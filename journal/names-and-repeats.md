@@ -37,3 +37,9 @@ The old forms of orders could not move to the `legacy` package. They implement s
 
 Two [limits of a cancellation](bug-cancellation-limits.md) were weighed again. Both come from one fact: 14 validators that have not heard of a cancellation cannot tell it from none.
 Only a word from the exchange after each close would let them, and then the exchange could withhold any result. They are limits of the promises, and keep their tests.
+
+## What the testers' scripts needed
+
+Those about repeated orders, a second successor and a wrong clock pass unchanged. Two that sign their own orders pass once they add a height and use the new listing's tag. One of them
+postpones twice, and gives `--id` the second time. A run on processes made two handovers with 2.0.0 and left two auctions and a held cancellation with 3.0.0. After the upgrade the cancellation was logged,
+`list` asked for the recall, and then refused both earlier clusters' names.
