@@ -213,7 +213,8 @@ test("without a quorum the desk says so, goes on taking instructions, and sends 
   await drop(desk, "prices.csv", "lot,amount", "east,1700");
   await press(desk, NEW_AMOUNTS);
   await press(desk, "Re-price 1 bid");
-  await row(desk, "east", "1,800.00", "1,700.00", "replacement pending").waitFor();
+  await row(desk, "east", "1,800.00", "replacement pending").waitFor();
+  await row(desk, "east", "1,700.00", "No receipt yet").waitFor();
   // Once the requests have given up, only the desk itself can send them again.
   await desk.getByText("No receipt yet: 1").nth(2).waitFor();
 

@@ -2,7 +2,8 @@
 import assert from "node:assert/strict";
 import { utimesSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
-import type { Hex } from "../src/client/index.ts";
+import { type Entry, type Hex, Validator } from "../src/client/index.ts";
+import { pinned } from "../src/client/pinned.ts";
 import { Market } from "./market.ts";
 import { button, change, NEW_AMOUNTS, NEW_BIDS, press, row, see, type, upload, WITHDRAWALS } from "./pages.ts";
 
@@ -120,18 +121,30 @@ test("'I mean it' for a price does not cover a bid that another machine has plac
   await see(desk, "verified receipt: 1 of 1 bid");
 });
 
-test("the desk says by how much the deposits exceed the funds", async () => {
+/** Validators take bids that exceed the funds together only if each gets one before it has heard of the others. */
+async function overspend(auction: Hex, attempt = 1): Promise<{ account: string; excess: number }> {
+  const account = `short-${attempt}`;
+  await market.enrol([account], "6000");
+  const { cluster } = market;
+  const validators = cluster.members.map((member) => new Validator(cluster, pinned(member)));
+  await Promise.all(validators.map((validator) => validator.status(0)));
+  const sealer = market.sealer(auction, account);
+  const entries = validators.map((_, lot) => sealer.bid({ lot, amountCents: 150_000n, depositCents: 500_000n }));
+  const fates = await Promise.all(validators.map((validator, at) => validator.send(entries[at] as Entry)));
+  const taken = fates.filter(({ type }) => type === "acknowledged").length;
+  assert.ok(attempt < 10, "no two bids were ever taken together");
+  return taken > 1 ? { account, excess: 5000 * taken - 6000 } : overspend(auction, attempt + 1);
+}
+
+test("the desk says by how much the deposits exceed the funds, until they fit", async () => {
   const auction = await market.list("short", "+1h", LOTS);
-  await market.enrol(["short"], "6000");
-  await send("short", auction, "north,1400");
-  // The plain client makes no check of the funds.
-  const entry = market.sealer(auction, "short").bid({ lot: 1, amountCents: 150_000n, depositCents: 500_000n });
-  assert.equal((await market.client.place(entry)).type, "acknowledged");
-  const desk = await market.openAt(auction, await market.desk("short"));
-  const alert = desk.getByRole("alert").filter({ hasText: /exceed.*4,?000\.00|4,?000\.00.*(exceed|more than)/ });
-  await alert.waitFor();
-  await change(desk, "south");
-  await press(desk, "Withdraw");
+  const { account, excess } = await overspend(auction);
+  const desk = await market.openAt(auction, await market.desk(account));
+  const alert = desk.getByRole("alert").filter({ hasText: "deposits exceed its funds" });
+  assert.match(await alert.innerText(), new RegExp(`by ${excess}\\.00`));
+  await upload(desk, bids("north,", "south,", "east,"), WITHDRAWALS);
+  await press(desk, "Withdraw 3 bids");
+  await see(desk, "verified receipt: 3 of 3 bids");
   await alert.waitFor({ state: "detached" });
 });
 

@@ -53,16 +53,7 @@ export function Bids({ auction, statement: { bids, earlier }, wasRead, winnings,
   const state = (bid: OwnBid) => describe(bid, auction, winners);
   const columns: Column<OwnBid>[] = [
     { heading: "Lot", wraps: true, cell: (bid) => bid.lot },
-    {
-      heading: "Amount",
-      numeric: true,
-      cell: (bid) => (
-        <>
-          {amount(bid.amount)}
-          {bid.change?.amount && <span class="remark">→ {amount(bid.change.amount)}</span>}
-        </>
-      ),
-    },
+    { heading: "Amount", numeric: true, cell: (bid) => amount(bid.amount) },
     { heading: "Deposit", numeric: true, minor: true, cell: (bid) => amount(bid.deposit) },
     { heading: "Reference", minor: true, cell: (bid) => <span class="reference">{bid.reference}</span> },
     {
@@ -76,10 +67,12 @@ export function Bids({ auction, statement: { bids, earlier }, wasRead, winnings,
     },
     { heading: "Receipt", minor: true, cell: (bid) => (bid.rank ? stamp(BigInt(bid.rank.stampNs)) : "–") },
   ];
+  const present = new Set(bids);
   const change: Column<OwnBid> = {
     heading: "Action",
     numeric: true,
     cell: (bid) =>
+      present.has(bid) &&
       (stands(bid) || waits(bid)) && (
         <button
           type="button"

@@ -19,9 +19,6 @@ public final class DeskCommand extends TraderAction {
 
     @Override
     protected Exit run(Client client, Trader trader) throws IOException, InterruptedException {
-        if (port < 0 || port > 65_535) {
-            throw new IllegalArgumentException("a port is from 1 to 65535, not " + port);
-        }
         try (DeskServer server = new DeskServer();
                 var _ = new Resender(trader)) {
             String address = server.listen(new Desk(client, trader), port);

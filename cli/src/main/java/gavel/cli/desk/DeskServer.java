@@ -3,15 +3,12 @@ package gavel.cli.desk;
 import com.fasterxml.jackson.databind.node.TextNode;
 import gavel.client.sheet.Sheet;
 import gavel.client.trader.Progress;
-import gavel.node.net.ListeningTransport;
+import gavel.node.web.LoopbackServer;
 import gavel.node.web.Page;
 import gavel.protocol.file.Json;
 import gavel.wire.Digest;
 import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -19,7 +16,6 @@ import io.vertx.ext.web.handler.BodyHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
@@ -32,34 +28,19 @@ final class DeskServer implements AutoCloseable {
     private final Tickets tickets = new Tickets();
     private final Executor threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-    private final ListeningTransport transport = new ListeningTransport();
-    private final Vertx vertx = transport.vertx(new VertxOptions().setEventLoopPoolSize(1));
+    private final LoopbackServer server = new LoopbackServer();
 
     /** Returns the address to open, which is as secret as the account's key while the desk runs. */
     String listen(Desk desk, int port) throws IOException {
-        try {
-            int opened = vertx.createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
-                    .requestHandler(routes(desk))
-                    .listen(port, Gate.HOST)
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join()
-                    .actualPort();
-            transport.accept();
-            return gate.address(opened);
-        } catch (CompletionException e) {
-            throw new IOException("cannot listen on port " + port + ": " + e.getCause(), e);
-        }
+        return gate.address(server.listen(port, router -> addRoutes(router, desk)));
     }
 
     @Override
     public void close() {
-        vertx.close().await();
+        server.close();
     }
 
-    private Router routes(Desk desk) {
-        Router router = Router.router(vertx);
-        router.route().handler(gate::requireOwnOrigin);
+    private void addRoutes(Router router, Desk desk) {
         new Page(DeskServer.class, "desk").mount(router);
         router.route().handler(gate::requireToken);
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
@@ -81,7 +62,7 @@ final class DeskServer implements AutoCloseable {
         serve(router.post(AUCTION + "send"), (http, progress) -> desk.send(auction(http), form(http), progress));
 
         Answer tooLarge = Answer.problem(413, "The file is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
-        return router.errorHandler(413, tooLarge::send);
+        router.errorHandler(413, tooLarge::send);
     }
 
     /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
@@ -92,7 +73,9 @@ final class DeskServer implements AutoCloseable {
                     .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error))
                     .thenAccept(job.answer::complete);
             boolean collects = "respond-async".equals(http.request().getHeader("prefer"));
-            Future.fromCompletionStage(collects ? tickets.soon(job) : job.answer, vertx.getOrCreateContext())
+            Future.fromCompletionStage(
+                            collects ? tickets.soon(job) : job.answer,
+                            http.vertx().getOrCreateContext())
                     .onSuccess(answer -> answer.send(http));
         });
     }

@@ -1,8 +1,6 @@
 package gavel.cli.desk;
 
 import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.HostAndPort;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -15,7 +13,6 @@ import java.util.Objects;
  * sends a cookie to every port of a host, whichever page asks.
  */
 final class Gate {
-    static final String HOST = "127.0.0.1";
     private static final int TOKEN_BYTES = 16;
 
     private final String token;
@@ -27,23 +24,8 @@ final class Gate {
     }
 
     /** The token is in the fragment, which a browser never sends. */
-    String address(int port) {
-        return origin(port) + "/#" + token;
-    }
-
-    /** Stops a page that has pointed its own DNS name at this machine, and any request that another page makes. */
-    void requireOwnOrigin(RoutingContext http) {
-        HttpServerRequest request = http.request();
-        int port = request.localAddress().port();
-        HostAndPort host = request.authority();
-        String origin = request.getHeader(HttpHeaders.ORIGIN);
-        boolean ownHost = host != null && host.host().equals(HOST) && host.port() == port;
-        if (ownHost && (origin == null || origin.equals(origin(port)))) {
-            http.next();
-        } else {
-            Answer.problem(403, "The desk answers only its own page, at " + origin(port))
-                    .send(http);
-        }
+    String address(String page) {
+        return page + "#" + token;
     }
 
     void requireToken(RoutingContext http) {
@@ -54,10 +36,6 @@ final class Gate {
             Answer.problem(401, "Open the whole address that 'gavel desk' printed. It is new at every start.")
                     .send(http);
         }
-    }
-
-    private static String origin(int port) {
-        return "http://" + HOST + ":" + port;
     }
 
     private static byte[] bytes(String text) {
