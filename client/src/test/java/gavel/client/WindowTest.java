@@ -57,7 +57,8 @@ class WindowTest extends OnScriptedCluster {
 
     @Test
     void aFileThatFindsNoRoomHoldsUpNeitherWithdrawalsNorAnotherAccount() {
-        Entries withdrawals = request(sealer.withdrawal(BIDDER, 0, Change.first(new Digest(1, 2, 3, 4))));
+        Entries withdrawals = request(sealer.withdrawal(
+                BIDDER, 0, Change.first(new Digest(1, 2, 3, 4)).at(0)));
         Entries others = request(bid(new Sealer.Bidder(SigningKey.generate(random), 0)));
         client.script = request -> List.of(withdrawals, others).contains(request.entries())
                 ? acknowledge(request)

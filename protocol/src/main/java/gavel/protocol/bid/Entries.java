@@ -18,8 +18,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Lane entries (bids, withdrawals and affirmations) laid end to end, read in place: a day is a few thousand arrays, not millions of
+ * Lane entries (bids and withdrawals) laid end to end, read in place: a day is a few thousand arrays, not millions of
  * objects. Entries that exist are well formed; their signatures and proofs are unchecked. Never change the bytes.
+ * {@link #isRetired Retired} forms are well formed too, since old auctions have them.
  */
 public record Entries(byte[] bytes) {
     private static final int VERSION = 1;
@@ -45,11 +46,10 @@ public record Entries(byte[] bytes) {
     private static final int REVISION_AT = LOT_AT;
     public static final int KEY_AT = LOT_AT + Integer.BYTES;
     public static final int DEPOSIT_AT = KEY_AT + VerifyingKey.SIZE;
-    public static final int REPLACES_AT = DEPOSIT_AT + Long.BYTES;
-    public static final int LINE_AT = REPLACES_AT;
+    public static final int LINE_AT = DEPOSIT_AT + Long.BYTES;
     public static final int SALT_AT = LINE_AT + Line.SIZE;
     public static final int MARK_AT = SALT_AT + Long.BYTES;
-    public static final int U_AT = REPLACES_AT + Digest.SIZE;
+    public static final int U_AT = MARK_AT + Long.BYTES;
     public static final int BODY_AT = U_AT + Element.SIZE;
     public static final int PROOF_AT = BODY_AT + Amounts.SIZE;
     public static final int SIGNATURE_AT = PROOF_AT + Proof.SIZE;
@@ -81,42 +81,37 @@ public record Entries(byte[] bytes) {
         return new Entries(all.array());
     }
 
-    /**
-     * Writes an entry's bytes up to {@link #U_AT}, in the lowest version that holds its revision.
-     *
-     * @param unsealed it is a withdrawal or an affirmation
-     */
-    public static void putHeader(
-            ByteBuffer out, boolean unsealed, int lot, VerifyingKey key, Money deposit, Optional<Change> change) {
-        long revision = change.map(Change::revision).orElse(0L);
-        if (revision > 0 && lot != (char) lot) {
-            throw new IllegalArgumentException("no listing has a lot at position " + lot);
-        }
-        long depositField = deposit.cents();
-        if (Change.isDate(revision)) {
-            out.putInt(DATED | (unsealed ? DATED_UNSEALED : 0) | (int) (revision >>> LOW_BITS))
-                    .putChar((char) lot);
-            depositField |= revision << DEPOSIT_BITS;
-        } else {
-            out.put((byte) (revision == 0 ? VERSION : COUNTED))
-                    .put((byte) (unsealed ? WITHDRAWAL : BID))
-                    .putInt((int) revision << Character.SIZE | lot);
-        }
-        out.put(key.bytes())
-                .putLong(depositField)
-                .put(change.map(Change::original).orElse(Digest.ZERO).bytes());
+    /** Writes a plain bid's bytes up to {@link #U_AT}. */
+    static void putPlainHeader(ByteBuffer out, int lot, VerifyingKey key, Money deposit) {
+        out.put((byte) VERSION)
+                .put((byte) BID)
+                .putInt(lot)
+                .put(key.bytes())
+                .putLong(deposit.cents())
+                .put(Digest.ZERO.bytes());
     }
 
-    /** Writes an entry's bytes up to {@link #U_AT}, with a salt of 0. */
-    static void putHeader(ByteBuffer out, Sealer.Value value) {
-        long revision = value.revision().value();
-        out.putInt(DATED | (value.amount().isEmpty() ? DATED_UNSEALED : 0) | (int) (revision >>> LOW_BITS))
-                .putChar((char) value.lot())
-                .put(value.bidder().key().verifyingKey().bytes())
-                .putLong(revision << DEPOSIT_BITS | value.deposit().cents())
-                .put(value.line().bytes())
-                .putLong(0)
-                .putLong(value.mark());
+    /**
+     * Writes any other entry's.
+     *
+     * @param names the line, the salt and the mark, or the whole slot of a plain bid
+     */
+    static void putHeader(
+            ByteBuffer out,
+            boolean withdrawal,
+            int lot,
+            VerifyingKey key,
+            Money deposit,
+            Revision revision,
+            Digest names) {
+        if (lot != (char) lot) {
+            throw new IllegalArgumentException("no listing has a lot at position " + lot);
+        }
+        out.putInt(DATED | (withdrawal ? DATED_UNSEALED : 0) | (int) (revision.value() >>> LOW_BITS))
+                .putChar((char) lot)
+                .put(key.bytes())
+                .putLong(revision.value() << DEPOSIT_BITS | deposit.cents())
+                .put(names.bytes());
     }
 
     public int count() {
@@ -146,7 +141,7 @@ public record Entries(byte[] bytes) {
         return kind(bytes, index * SIZE) == BID;
     }
 
-    /** The bid that an affirmation lets stand. It is a replacement with no amount of its own, and the bid keeps its rank. */
+    /** The bid that an affirmation let stand, in an auction before lines. */
     public Optional<Digest> affirms(int index) {
         return affirms(bytes, index * SIZE) ? Optional.of(Digest.read(bytes, index * SIZE + U_AT)) : Optional.empty();
     }
@@ -157,7 +152,7 @@ public record Entries(byte[] bytes) {
         return bytes[index * SIZE] == VERSION ? field : field & Character.MAX_VALUE;
     }
 
-    /** 0 for an original bid, and for a change of version 1. */
+    /** 0 for a plain bid. */
     public long revision(int index) {
         return revision(bytes, index * SIZE);
     }
@@ -196,15 +191,10 @@ public record Entries(byte[] bytes) {
         return depositCents(bytes, index * SIZE);
     }
 
-    /** The slot that this entry withdraws or replaces. */
+    /** The slot that this entry withdrew or replaced, in an auction before lines. */
     public Optional<Digest> replaces(int index) {
-        int at = index * SIZE + REPLACES_AT;
+        int at = index * SIZE + LINE_AT;
         return isZero(bytes, at, at + Digest.SIZE) ? Optional.empty() : Optional.of(Digest.read(bytes, at));
-    }
-
-    /** Empty for an original bid. */
-    public Optional<Change> change(int index) {
-        return replaces(index).map(original -> new Change(original, revision(index)));
     }
 
     /** A bid's ciphertext. A withdrawal's is all zeros, and fails its proof. */
@@ -317,11 +307,11 @@ public record Entries(byte[] bytes) {
         if (bytes[at] != VERSION && bytes[at] != COUNTED && !isDated(bytes, at)) {
             throw malformed(at, "has format version " + bytes[at] + ", which this release does not know");
         }
-        if (bytes[at] != VERSION && (revision(bytes, at) == 0 || isZero(bytes, at + REPLACES_AT, at + U_AT))) {
-            throw malformed(at, "is not of format version " + VERSION + ", so must name a slot and have a revision");
+        if (bytes[at] != VERSION && (revision(bytes, at) == 0 || isZero(bytes, at + LINE_AT, at + U_AT))) {
+            throw malformed(at, "is not of format version " + VERSION + ", so must name a line and have a revision");
         }
-        if (isDated(bytes, at) && !Change.isDate(revision(bytes, at))) {
-            throw malformed(at, "is dated, so must have a revision above " + Change.MAX_COUNTED);
+        if (isDated(bytes, at) && revision(bytes, at) < Revision.LEAST) {
+            throw malformed(at, "is dated, so must have a revision of at least " + Revision.LEAST);
         }
         if (kind != BID && kind != WITHDRAWAL) {
             throw malformed(at, "is neither a bid nor a withdrawal");
@@ -338,9 +328,9 @@ public record Entries(byte[] bytes) {
             }
         } else if (kind == WITHDRAWAL
                 && (deposit != 0
-                        || isZero(bytes, at + REPLACES_AT, at + U_AT)
+                        || isZero(bytes, at + LINE_AT, at + U_AT)
                         || !isZero(bytes, at + U_AT, at + SIGNATURE_AT))) {
-            throw malformed(at, "is a withdrawal, so must name a slot and have no deposit or ciphertext");
+            throw malformed(at, "is a withdrawal, so must name a line and have no deposit or ciphertext");
         }
     }
 

@@ -3,6 +3,7 @@ package gavel.protocol.bid;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Cluster;
@@ -21,7 +22,7 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** An account's key, with the shard that the account lives in. */
     public record Bidder(SigningKey key, int shard) {}
 
-    /** A bid before it is sealed. With a change, it is a replacement. */
+    /** A plain bid before it is sealed. With a change, it replaces one. */
     public record Draft(Bidder bidder, int lot, Money amount, Money deposit, Optional<Change> change) {
         @Override
         public String toString() {
@@ -37,12 +38,6 @@ public record Sealer(Cluster cluster, Digest auction) {
      */
     public record Value(
             Bidder bidder, int lot, Line line, Revision revision, long mark, Optional<Money> amount, Money deposit) {
-        public Value {
-            if (lot != (char) lot) {
-                throw new IllegalArgumentException("no listing has a lot at position " + lot);
-            }
-        }
-
         public static Value bid(
                 Bidder bidder, int lot, Line line, Revision revision, long mark, Money amount, Money deposit) {
             return new Value(bidder, lot, line, revision, mark, Optional.of(amount), deposit);
@@ -93,13 +88,70 @@ public record Sealer(Cluster cluster, Digest auction) {
         return cents;
     }
 
+    /** Seals and signs plain bids, which are write-only. Many cost far less each. {@code random} must be secure. */
+    public Entries bids(List<Draft> drafts, RandomGenerator random) {
+        ByteBuffer out = ByteBuffer.allocate(drafts.size() * Entries.SIZE);
+        List<Unsealed> bids = new ArrayList<>();
+        for (Draft draft : drafts) {
+            int at = bids.size() * Entries.SIZE;
+            VerifyingKey key = draft.bidder().key().verifyingKey();
+            out.position(at);
+            draft.change()
+                    .ifPresentOrElse(
+                            change -> Entries.putHeader(
+                                    out, false, draft.lot(), key, draft.deposit(), change.dated(), change.original()),
+                            () -> Entries.putPlainHeader(out, draft.lot(), key, draft.deposit()));
+            bids.add(new Unsealed(at, draft.bidder().shard(), draft.amount(), Scalar.random(random)));
+        }
+        putCiphertexts(out, bids, random);
+        return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
+    }
+
+    /** Withdraws a plain bid, which is on {@code lot}, with its earlier replacements. */
+    public Entries withdrawal(Bidder bidder, int lot, Change change) {
+        ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
+        Entries.putHeader(out, true, lot, bidder.key().verifyingKey(), Money.ZERO, change.dated(), change.original());
+        return sign(out.array(), List.of(bidder));
+    }
+
+    /** Seals one reserve for each lot, in the listing's order. */
+    public List<Ciphertext> reserves(List<Money> reserves, RandomGenerator random) {
+        List<byte[]> plaintexts = reserves.stream().map(Amounts::encode).toList();
+        return Tdh2.seal(cluster.key(), plaintexts, (lot, _, _) -> Labels.reserve(auction, lot), random);
+    }
+
+    /** Writes each bidder's signature into its otherwise complete entry in {@code bytes}. */
+    public Entries sign(byte[] bytes, List<Bidder> bidders) {
+        List<Digest> signed = new ArrayList<>();
+        for (int i = 0; i < bidders.size(); i++) {
+            int at = i * Entries.SIZE;
+            signed.add(Entries.signed(Entries.slot(auction, bidders.get(i).shard(), bytes, at), bytes, at));
+        }
+        List<Signature> signatures =
+                SigningKey.signAll(bidders.stream().map(Bidder::key).toList(), signed);
+        for (int i = 0; i < bidders.size(); i++) {
+            ByteBuffer.wrap(bytes)
+                    .put(
+                            i * Entries.SIZE + Entries.SIGNATURE_AT,
+                            signatures.get(i).bytes());
+        }
+        return new Entries(bytes);
+    }
+
     private Entries seal(List<Value> values, boolean writeOnly, RandomGenerator random) {
         ByteBuffer out = ByteBuffer.allocate(values.size() * Entries.SIZE);
         List<Unsealed> bids = new ArrayList<>();
         for (int i = 0; i < values.size(); i++) {
             Value value = values.get(i);
             int at = i * Entries.SIZE;
-            Entries.putHeader(out.position(at), value);
+            Entries.putHeader(
+                    out.position(at),
+                    value.amount().isEmpty(),
+                    value.lot(),
+                    value.bidder().key().verifyingKey(),
+                    value.deposit(),
+                    value.revision(),
+                    new Digest(value.line().high(), value.line().low(), 0, value.mark()));
             KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
             byte[] fresh = new byte[Digest.SIZE];
             random.nextBytes(fresh);
@@ -132,66 +184,5 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < sealed.size(); i++) {
             out.put(bids.get(i).at() + Entries.PROOF_AT, sealed.get(i).proof().bytes());
         }
-    }
-
-    /** Seals and signs, which costs far less for each bid when there are many. {@code random} must be secure. */
-    public Entries bids(List<Draft> drafts, RandomGenerator random) {
-        ByteBuffer out = ByteBuffer.allocate(drafts.size() * Entries.SIZE);
-        for (int i = 0; i < drafts.size(); i++) {
-            Draft draft = drafts.get(i);
-            out.position(i * Entries.SIZE);
-            Entries.putHeader(
-                    out, false, draft.lot(), draft.bidder().key().verifyingKey(), draft.deposit(), draft.change());
-        }
-        List<Unsealed> bids = new ArrayList<>();
-        for (Draft draft : drafts) {
-            bids.add(new Unsealed(
-                    bids.size() * Entries.SIZE, draft.bidder().shard(), draft.amount(), Scalar.random(random)));
-        }
-        putCiphertexts(out, bids, random);
-        return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
-    }
-
-    /** Withdraws a bid, which is on {@code lot}, with its earlier replacements. */
-    public Entries withdrawal(Bidder bidder, int lot, Change change) {
-        ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
-        Entries.putHeader(out, true, lot, bidder.key().verifyingKey(), Money.ZERO, Optional.of(change));
-        return sign(out.array(), List.of(bidder));
-    }
-
-    /**
-     * Overrides a bid's earlier changes, and lets it stand as it was sealed in {@code slot}, with that rank.
-     *
-     * @param deposit that slot's
-     * @param change must be dated
-     */
-    public Entries affirmation(Bidder bidder, int lot, Digest slot, Money deposit, Change change) {
-        ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
-        Entries.putHeader(out, true, lot, bidder.key().verifyingKey(), deposit, Optional.of(change));
-        return sign(out.put(slot.bytes()).array(), List.of(bidder));
-    }
-
-    /** Seals one reserve for each lot, in the listing's order. */
-    public List<Ciphertext> reserves(List<Money> reserves, RandomGenerator random) {
-        List<byte[]> plaintexts = reserves.stream().map(Amounts::encode).toList();
-        return Tdh2.seal(cluster.key(), plaintexts, (lot, _, _) -> Labels.reserve(auction, lot), random);
-    }
-
-    /** Writes each bidder's signature into its otherwise complete entry in {@code bytes}. */
-    public Entries sign(byte[] bytes, List<Bidder> bidders) {
-        List<Digest> signed = new ArrayList<>();
-        for (int i = 0; i < bidders.size(); i++) {
-            int at = i * Entries.SIZE;
-            signed.add(Entries.signed(Entries.slot(auction, bidders.get(i).shard(), bytes, at), bytes, at));
-        }
-        List<Signature> signatures =
-                SigningKey.signAll(bidders.stream().map(Bidder::key).toList(), signed);
-        for (int i = 0; i < bidders.size(); i++) {
-            ByteBuffer.wrap(bytes)
-                    .put(
-                            i * Entries.SIZE + Entries.SIGNATURE_AT,
-                            signatures.get(i).bytes());
-        }
-        return new Entries(bytes);
     }
 }

@@ -1,6 +1,7 @@
 package gavel.protocol.bid;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.group.Scalar;
@@ -47,6 +48,16 @@ class SealerTest {
         assertThat(sealer.readBack(anna.key(), entries)).containsExactly(190, NONE, NONE, 0, NONE, NONE);
         assertThat(sealer.readBack(bert.key(), entries)).containsExactly(NONE, NONE, 50, NONE, NONE, NONE);
         assertThat(new Sealer(cluster, TUESDAY).readBack(anna.key(), entries)).containsOnly(NONE);
+    }
+
+    @Test
+    void aChangeToAPlainBidIsSealedOnThatBidsLineOnlyOnceItIsDated() {
+        Digest slot = new Digest(1, 2, 3, 4);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> sealer.withdrawal(anna, 0, Change.first(slot)))
+                .withMessageContaining("without a date");
+        Entries dated = sealer.withdrawal(anna, 0, Change.first(slot).at(0));
+        assertThat(dated.line(0, dated.slot(MONDAY, 0, 0))).isEqualTo(Line.startOf(slot));
     }
 
     @Test

@@ -96,14 +96,9 @@ class WireVectorsTest {
     private final Sealer sealer = new Sealer(cluster, auction);
     private final Sealer.Bidder bidder = new Sealer.Bidder(key(ACCOUNT), cluster.shardOf(ACCOUNT));
     private final Sealed first = bid(2, new Money(184_050), Optional.empty());
-    private final Change change = Change.first(first.slot());
-    private final Change dated = change.at(CLOSE_NS - 1_000_000);
-    private final List<Sealed> entries = List.of(
-            first,
-            bid(2, Money.MAX, Optional.of(change)),
-            withdrawal(change.next()),
-            bid(2, DEPOSIT, Optional.of(dated)),
-            withdrawal(dated.next()));
+    private final Change dated = Change.first(first.slot()).at(CLOSE_NS - 1_000_000);
+    private final List<Sealed> entries =
+            List.of(first, bid(2, Money.MAX, Optional.of(dated)), withdrawal(dated.next()));
 
     @Test
     void theCommittedVectorsAreWhatThisCodeMakes() throws IOException {
@@ -264,17 +259,16 @@ class WireVectorsTest {
         byte[] random = new byte[128];
         new Random(amount.cents()).nextBytes(random);
         Sealer.Draft draft = new Sealer.Draft(bidder, lot, amount, DEPOSIT, change);
-        return sealed(sealer.bids(List.of(draft), new Random(amount.cents())), Optional.of(amount), random);
+        return sealed(sealer.bids(List.of(draft), new Random(amount.cents())), Optional.of(amount), change, random);
     }
 
     private Sealed withdrawal(Change made) {
-        return sealed(sealer.withdrawal(bidder, 2, made), Optional.empty(), new byte[0]);
+        return sealed(sealer.withdrawal(bidder, 2, made), Optional.empty(), Optional.of(made), new byte[0]);
     }
 
-    private Sealed sealed(Entries entry, Optional<Money> amount, byte[] random) {
+    private Sealed sealed(Entries entry, Optional<Money> amount, Optional<Change> change, byte[] random) {
         Digest slot = entry.slot(auction, bidder.shard(), 0);
-        return new Sealed(
-                entry.lot(0), amount, new Money(entry.depositCents(0)), entry.change(0), random, slot, entry.bytes());
+        return new Sealed(entry.lot(0), amount, new Money(entry.depositCents(0)), change, random, slot, entry.bytes());
     }
 
     private Certificate certificate(int shard, Digest statement, int... validators) {
