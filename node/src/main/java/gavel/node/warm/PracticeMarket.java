@@ -12,6 +12,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -38,8 +39,8 @@ import java.util.stream.Stream;
 
 /**
  * The exchange and the traders of the practice auctions. The JVM throws compiled code away when it takes a branch for
- * the first time, so they do a little of all that a real day has: bursts, ties, changes, withdrawals, resends,
- * forgeries and late bids.
+ * the first time, so they do a little of all that a real day has: bursts, ties, changes, withdrawals, reads,
+ * resends, forgeries and late bids.
  */
 final class PracticeMarket implements AutoCloseable {
     /** Code that runs once for each account or lot at a close is compiled only after some thousands of them. */
@@ -63,6 +64,7 @@ final class PracticeMarket implements AutoCloseable {
 
     private static final int NEWCOMERS = 20;
     private static final int REQUESTS_PER_NEWCOMER = 20;
+    private static final int REQUESTS_PER_READ = 10;
     private static final int REQUESTS_PER_MS = 2;
     private static final int SEALED_TOGETHER = 256;
     /** A request goes only when another is answered, and is never hedged or retried, so the machine sets the pace. */
@@ -86,6 +88,7 @@ final class PracticeMarket implements AutoCloseable {
     private final Queue<Client> newcomers = new ArrayDeque<>();
     private final AtomicInteger unanswered = new AtomicInteger();
     private final AtomicInteger acknowledged = new AtomicInteger();
+    private final AtomicInteger entriesRead = new AtomicInteger();
     private long lines;
 
     /** {@code giveWay} runs often, and throws if the practice must stop. */
@@ -139,6 +142,11 @@ final class PracticeMarket implements AutoCloseable {
         return acknowledged.get();
     }
 
+    /** How many of their own entries the traders have been shown so far. */
+    int entriesRead() {
+        return entriesRead.get();
+    }
+
     @Override
     public void close() {
         network.close();
@@ -185,8 +193,10 @@ final class PracticeMarket implements AutoCloseable {
     }
 
     private void bid(Listing listing, List<Client> traders, BooleanSupplier more, Duration peak)
-            throws InterruptedException {
+            throws InterruptedException, ExecutionException, TimeoutException {
         Digest auction = listing.id(cluster);
+        CompletableFuture<AuctionInfo> listed = client.reader().auction(auction.toString());
+        await(listed);
         List<Bidding> biddings = traders.stream()
                 .map(trader -> trader.bidding(auction, listing.closeNs(), 0))
                 .toList();
@@ -212,10 +222,23 @@ final class PracticeMarket implements AutoCloseable {
                 if (oneIn(REQUESTS_PER_NEWCOMER)) {
                     replaceNewcomer();
                 }
+                if (oneIn(REQUESTS_PER_READ)) {
+                    read(anyOf(traders), listed.join(), sealed.slot(auction, 0, next));
+                }
                 next = end;
             }
             Thread.sleep(hasRoom() ? 1 : FULL_PAUSE_MS);
         }
+    }
+
+    /** What a trader's command does before and after it bids. */
+    private void read(Client trader, AuctionInfo auction, Digest known) {
+        int account = dice.nextInt(ACCOUNTS);
+        unanswered.incrementAndGet();
+        var _ = trader.reader()
+                .entries(auction, "trader-" + account, bidders.get(account).key(), List.of(known), SHORT)
+                .thenAccept(found -> entriesRead.addAndGet(found.entries().count()))
+                .whenComplete((_, _) -> unanswered.decrementAndGet());
     }
 
     /** A handshake and a proof, and later a hanging up. */

@@ -45,6 +45,7 @@ class WarmUpTest {
             market.tradeWhile(() -> market.acknowledged() < 600);
 
             assertThat(market.acknowledged()).isGreaterThanOrEqualTo(600);
+            assertThat(market.entriesRead()).isPositive();
         }
     }
 
