@@ -1,12 +1,13 @@
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.former.AccountFolder;
-import gavel.client.former.Bids;
-import gavel.client.former.Consent;
-import gavel.client.former.OwnBid;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
+import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
-import gavel.client.former.Trader;
+import gavel.client.trader.Slip;
+import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Sealer;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  */
 public class TraderSpeed {
     static final int LOTS = 2_000;
-    static final int ROUNDS = 3;
+    static final int ROUNDS = Integer.getInteger("rounds", 3);
 
     /** A release that takes this long for a round gets no further ones. */
     static final long SLOW_MS = 5_000;
@@ -35,7 +36,7 @@ public class TraderSpeed {
         int count = Integer.parseInt(args[3]);
         run(args, (bids, amount) -> IntStream.range(0, count)
                 .mapToObj(i -> CompletableFuture.supplyAsync(
-                        () -> bids.replace("r" + i, amount, Optional.empty(), false), Thread::startVirtualThread))
+                        () -> bids.replace("r" + i, amount, Optional.empty(), Consent.NONE), Thread::startVirtualThread))
                 .toList()
                 .stream()
                 .map(CompletableFuture::join)
@@ -89,7 +90,7 @@ public class TraderSpeed {
         List<Wish> wishes = IntStream.range(from, from + count)
                 .mapToObj(i -> Wish.of("lot-" + i % LOTS, new Money(10_000), Optional.empty(), "r" + i))
                 .toList();
-        return bids.place(wishes, new Consent(false, true), Progress.NONE).bids();
+        return bids.place(wishes, Consent.of(Slip.Kind.FURTHER), Progress.NONE).bids();
     }
 
     private static long timeMs(int count, Supplier<List<OwnBid>> work) {

@@ -30,7 +30,7 @@ public record OldBidFile(int version, Digest checksum, byte[] content) {
 
     public record Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {}
 
-    /** Those from {@link Given} on were for sending, and are only passed over. */
+    /** Those that served only for sending are passed over. */
     public sealed interface Note {}
 
     @Tag(1)

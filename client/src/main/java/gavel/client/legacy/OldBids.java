@@ -30,17 +30,28 @@ public final class OldBids {
     private final Map<Digest, Reason> refusals = new HashMap<>();
     private final Map<Digest, OldBidFile.Revealed> rows = new HashMap<>();
     private final Set<Digest> excluded = new HashSet<>();
+    private boolean complete;
 
     private OldBids() {}
 
-    /** In the order stored. A folder that does not exist has none, and one with a file damaged or missing throws. */
-    public static List<OldEntry> read(Path folder) {
+    /** A folder that does not exist has none, and one with a file damaged or missing throws. */
+    public static OldBids read(Path folder) {
         OldBids bids = new OldBids();
         String[] names = folder.toFile().list((_, name) -> name.matches("[1-9][0-9]*\\" + SUFFIX));
         for (int number = 1; names != null && number <= names.length; number++) {
             bids.add(OldBidFile.read(folder.resolve(number + SUFFIX)));
         }
-        return bids.all();
+        return bids;
+    }
+
+    /** Of every entry that the folder has, affirmations too. */
+    public Set<Digest> slots() {
+        return entries.keySet();
+    }
+
+    /** Whether the folder was compared with a quorum after the auction's end, and so lacks nothing. */
+    public boolean isComplete() {
+        return complete;
     }
 
     private void add(OldBidFile.Content file) {
@@ -60,13 +71,14 @@ public final class OldBids {
                 case OldBidFile.Excluded it -> excluded.add(it.slot());
                 case OldBidFile.Found it ->
                     entries.putIfAbsent(it.slot(), new Kept(it.entry(), it.lot(), Optional.empty(), ""));
+                case OldBidFile.Complete _ -> complete = true;
                 default -> {}
             }
         }
     }
 
     /** An affirmation is not listed. Once it has a receipt, it lifts its bid above the changes before it. */
-    private List<OldEntry> all() {
+    public List<OldEntry> all() {
         Map<Digest, Long> revisions = new HashMap<>();
         entries.forEach((slot, kept) -> {
             Entries entry = kept.entry();

@@ -143,20 +143,13 @@ public final class Bids {
 
     /** The lots' names, from the folder if it has them. */
     public List<String> lots() {
-        return terms().listing().lots().stream().map(Listing.Lot::name).toList();
-    }
-
-    public boolean hasLot(String name) {
-        return terms().lot(name).isPresent();
+        return new ListingRead(trader, auction.info())
+                .terms().listing().lots().stream().map(Listing.Lot::name).toList();
     }
 
     /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
     public void getReady() {
         var _ = auction.survey.start().thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
-    }
-
-    private Terms terms() {
-        return new ListingRead(trader, auction.info()).terms();
     }
 
     /** A row needs no key, so it is asked for even if the entries could not be. */

@@ -1,7 +1,7 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the lines that a trader's names mean. */
 final class Finder {
@@ -33,8 +32,6 @@ final class Finder {
     private final Map<String, Map<Long, List<Word>>> byMark = new HashMap<>();
     private final Map<String, NavigableMap<String, Word>> bySlot = new HashMap<>();
     private final Map<LineId, Set<Word>> ofPresentBid = new HashMap<>();
-    private final Map<String, List<Word>> byText = new HashMap<>();
-    private @Nullable List<String> lotsWithOthersReferences;
 
     Finder(View view) {
         this.view = view;
@@ -67,6 +64,12 @@ final class Finder {
         String start = text.toLowerCase(Locale.ROOT);
         if (!BidName.SLOT_START.matcher(start).matches()) {
             return List.of();
+        }
+        if (start.length() == 2 * Digest.SIZE) {
+            return view.listings().stream()
+                    .flatMap(listing -> listing.in(Digest.fromHex(start)).stream())
+                    .filter(word -> lot.isEmpty() || lot.equals(word.id.lot()))
+                    .toList();
         }
         NavigableMap<String, Word> slots = bySlot.computeIfAbsent(lot, _ -> {
             NavigableMap<String, Word> all = new TreeMap<>();
@@ -102,30 +105,21 @@ final class Finder {
     }
 
     private boolean has(Word word, String reference) {
-        return word.reference.equals(reference)
-                || view.marks(word.id.lot(), reference).contains(word.mark);
+        return view.marks(word.id.lot(), reference).contains(word.mark);
     }
 
-    /** A mark differs from lot to lot, so with no lot given it tries each that has a reference of another folder's. */
     private List<Word> withReference(String lot, String reference) {
-        if (!lot.isEmpty()) {
-            Map<Long, List<Word>> marked =
-                    byMark.computeIfAbsent(lot, _ -> on(lot).collect(Collectors.groupingBy(word -> word.mark)));
-            return view.marks(lot, reference).stream()
-                    .flatMap(mark -> marked.getOrDefault(mark, List.of()).stream())
-                    .toList();
-        }
-        if (lotsWithOthersReferences == null) {
-            byText.putAll(view.lots().flatMap(this::on).collect(Collectors.groupingBy(view::reference)));
-            lotsWithOthersReferences = byText.getOrDefault("", List.of()).stream()
-                    .filter(word -> word.mark != Entries.NO_MARK)
-                    .map(word -> word.id.lot())
+        if (lot.isEmpty()) {
+            return view.listings().stream()
+                    .flatMap(listing -> listing.lotsThatMayHave(reference))
                     .distinct()
+                    .flatMap(any -> withReference(any, reference).stream())
                     .toList();
         }
-        return Stream.concat(
-                        byText.getOrDefault(reference, List.of()).stream(),
-                        lotsWithOthersReferences.stream().flatMap(other -> withReference(other, reference).stream()))
+        Map<Long, List<Word>> marked =
+                byMark.computeIfAbsent(lot, _ -> on(lot).collect(Collectors.groupingBy(word -> word.mark)));
+        return view.marks(lot, reference).stream()
+                .flatMap(mark -> marked.getOrDefault(mark, List.of()).stream())
                 .toList();
     }
 

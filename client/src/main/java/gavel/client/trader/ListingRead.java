@@ -20,8 +20,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Progress progress) {
-        if (trader.stores.look(
-                () -> store().words().isComplete() && store().words().terms().isPresent())) {
+        if (trader.stores.look(this::lacksNothing)) {
             return Optional.empty();
         }
         try {
@@ -54,6 +53,11 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                 .hasOtherEntries(validator, auction, trader.name(), trader.keys.likeliest(), knownSlots()));
     }
 
+    private boolean lacksNothing() {
+        Words words = store().words();
+        return words.isComplete() && (words.terms().isPresent() || words.isOld());
+    }
+
     private FoundEntries entries(SigningKey key) {
         return Futures.join(trader.client.reader().entries(auction, trader.name(), key, knownSlots(), PATIENCE));
     }
@@ -81,8 +85,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     }
 
     private List<Digest> knownSlots() {
-        return trader.stores.look(
-                () -> store().words().all().stream().map(word -> word.slot).toList());
+        return trader.stores.look(() -> store().words().slots());
     }
 
     private Stores.Store store() {

@@ -45,8 +45,8 @@ final class Planner {
         }
     }
 
-    /** A deposit no more than this fraction above its amount gives the amount away. */
-    private static final int TELLING_MARGIN = 10;
+    /** A deposit no more than a twentieth above its amount gives the amount away. */
+    private static final int TELLING_MARGIN = 20;
 
     final Setting setting;
     final View view;

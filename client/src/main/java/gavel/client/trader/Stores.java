@@ -125,7 +125,7 @@ final class Stores {
 
         private void readOldBids() {
             try {
-                OldBids.read(folder.oldBids(auction)).forEach(words::add);
+                words.add(OldBids.read(folder.oldBids(auction)));
             } catch (MalformedException | UncheckedIOException e) {
                 oldDamage = Optional.of("the bids that an earlier release stored are not shown: " + e.getMessage());
             }

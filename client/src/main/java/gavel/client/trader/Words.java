@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
@@ -11,6 +12,7 @@ import gavel.protocol.bid.Precedence;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
+import gavel.wire.Domain;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,19 +27,25 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** All that is known of one account in one listing. It is a sum of facts, in any order and however often each comes. */
 final class Words {
+    /** Entries before 4.0.0 have no mark, so this gives them one by which their references are found. */
+    private static final Domain OLD_MARK = new Domain("old-reference");
+
     private final Digest auction;
     private final int shard;
     private final Map<Digest, Word> bySlot = new LinkedHashMap<>();
     private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
+    private final Map<String, Set<String>> lotsByReference = new HashMap<>();
     private final Set<Word> unproven = new LinkedHashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
     private Optional<Terms> terms = Optional.empty();
     private long readNs;
     private int completeAt = -1;
     private boolean old;
+    private Set<Digest> oldSlots = Set.of();
     private int unshown;
 
     // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
@@ -86,6 +94,10 @@ final class Words {
         return bySlot.values();
     }
 
+    List<Digest> slots() {
+        return Stream.concat(bySlot.keySet().stream(), oldSlots.stream()).toList();
+    }
+
     Collection<Word> unproven() {
         return unproven;
     }
@@ -96,6 +108,11 @@ final class Words {
 
     Set<String> lots() {
         return byLot.keySet();
+    }
+
+    /** A mark differs from lot to lot, so these include every lot with a reference whose text is in another folder. */
+    Stream<String> lotsThatMayHave(String reference) {
+        return Stream.of(reference, "").flatMap(text -> lotsByReference.getOrDefault(text, Set.of()).stream());
     }
 
     Map<Line, List<Word>> on(String lot) {
@@ -131,7 +148,7 @@ final class Words {
     void apply(Fact fact) {
         switch (fact) {
             case Fact.Sealed sealed -> add(sealed);
-            case Fact.Found found -> add(found.entry(), found.lot(), found.amount());
+            case Fact.Found found -> name(add(found.entry(), found.lot(), found.amount()), "");
             case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> leaves) ->
                 leaves.forEach(leaf -> learn(leaf.slot(), word -> {
                     word.receipt = word.receipt.or(() -> Optional.of(new Receipt(certificate, leaf.path())));
@@ -161,16 +178,25 @@ final class Words {
     Word add(Fact.Sealed sealed) {
         Word word = add(sealed.entry(), sealed.lot(), sealed.amount());
         word.sealed = Optional.of(sealed);
-        word.reference = sealed.reference();
+        name(word, sealed.reference());
         return word;
     }
 
-    /** Takes an entry from a folder of an earlier release, which is only shown. */
-    void add(OldEntry old) {
-        Word word = new Word(this, old.entry(), new LineId(old.lot(), old.line()), old.precedence(), Entries.NO_MARK);
-        this.old = true;
+    /** Takes what an earlier release stored, which is only shown. */
+    void add(OldBids bids) {
+        bids.all().forEach(this::add);
+        oldSlots = Set.copyOf(bids.slots());
+        old = !oldSlots.isEmpty();
+        completeAt = bids.isComplete() ? bySlot.size() : completeAt;
+    }
+
+    private void add(OldEntry old) {
+        long mark = old.reference().isEmpty()
+                ? Entries.NO_MARK
+                : OLD_MARK.hash(old.reference()).w0();
+        Word word = new Word(this, old.entry(), new LineId(old.lot(), old.line()), old.precedence(), mark);
         word.amount = old.amount();
-        word.reference = old.reference();
+        name(word, old.reference());
         word.receipt = old.receipt();
         word.against = old.refusal();
         word.revealed = old.row().map(row -> new Fact.Revealed(word.slot, row, old.proof()));
@@ -195,6 +221,15 @@ final class Words {
                 new Word(this, entry, new LineId(lot, entry.line(0, slot)), entry.precedence(0, slot), entry.mark(0))));
         word.amount = word.amount.or(() -> amount);
         return word;
+    }
+
+    private void name(Word word, String reference) {
+        word.reference = word.reference.isEmpty() ? reference : word.reference;
+        if (word.mark != Entries.NO_MARK) {
+            lotsByReference
+                    .computeIfAbsent(word.reference, _ -> new HashSet<>(2))
+                    .add(word.id.lot());
+        }
     }
 
     private Word index(Word word) {

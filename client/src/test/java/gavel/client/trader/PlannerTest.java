@@ -62,9 +62,9 @@ class PlannerTest {
     @CsvSource({
         "123450, 123450, true",
         "123450, 123451, true",
-        "123450, 130000, true",
-        "123450, 135795, true",
-        "123450, 150000, false",
+        "123450, 125000, true",
+        "123450, 129622, true",
+        "123450, 130000, false",
         "49999, 50000, false"
     })
     void aDepositJustAboveItsAmountIsASlipUnlessItIsTheListedOne(long cents, long depositCents, boolean slip) {
