@@ -10,6 +10,7 @@ import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid;
+import gavel.client.trader.Plan;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
@@ -67,8 +68,8 @@ abstract class Changing extends Sending {
         if (file != null) {
             reportMany(outcome);
         } else if (outcome.bids().isEmpty()) {
-            Cleared cleared = new Cleared(outcome.rows().getFirst());
-            print(cleared, out -> out.println(cleared.sentence()));
+            Outcome.Row row = outcome.rows().getFirst();
+            print(new Cleared(row), out -> out.println(inPlaceOfABid(row)));
         } else if (table.isText()) {
             printOne(outcome.bids().getFirst());
         } else {
@@ -76,7 +77,7 @@ abstract class Changing extends Sending {
         }
     }
 
-    /** The withdrawal of a line that showed no bid. */
+    /** What a script gets for a withdrawal that found no bid to show. */
     record Cleared(String lot, String line, OwnBid.State state) {
         Cleared(Outcome.Row row) {
             this(
@@ -88,16 +89,20 @@ abstract class Changing extends Sending {
                         case REFUSED, OVERRIDDEN, LEFT_OUT -> OwnBid.State.REFUSED;
                     });
         }
+    }
 
-        String sentence() {
-            return "%s shows no bid of yours on line %s. %s"
-                    .formatted(
-                            lot,
-                            line,
-                            state == OwnBid.State.WITHDRAWN
-                                    ? "The line is withdrawn, so one that is still on its way will not count."
-                                    : "The line's withdrawal is not confirmed.");
+    static String inPlaceOfABid(Outcome.Row row) {
+        Plan.Step step = row.step();
+        if (step.action() == Plan.Action.PASS_OVER) {
+            return "A newer bid on %s has taken that one's place, and is left as it is.".formatted(step.lot());
         }
+        return "No bid of yours shows on line %s of %s. %s"
+                .formatted(
+                        step.line(),
+                        step.lot(),
+                        row.verdict() == Verdict.DONE
+                                ? "The line is withdrawn, so one that is still on its way will not count."
+                                : "The line's withdrawal is not confirmed.");
     }
 
     @Command(
@@ -178,13 +183,11 @@ abstract class Changing extends Sending {
         @Override
         void reportMany(Outcome outcome) {
             List<Outcome.Row> rows = outcome.rows();
-            rows.stream().filter(row -> row.bid().isEmpty()).forEach(row -> note(new Cleared(row).sentence()));
+            rows.stream().filter(row -> row.bid().isEmpty()).forEach(row -> note(inPlaceOfABid(row)));
             String summary = "In %s, %d of %s withdrawn."
                     .formatted(
                             outcome.auction().name(),
-                            rows.stream()
-                                    .filter(row -> row.verdict() == Verdict.DONE)
-                                    .count(),
+                            rows.stream().filter(row -> !isAmiss(row)).count(),
                             Words.count(rows.size(), "bid"));
             printTable(outcome, table, new Sent(outcome), summary);
         }

@@ -101,10 +101,10 @@ abstract class Sending extends TraderAction {
                 outcome.rows().stream().filter(Sending::isAmiss).toList();
         amiss.stream()
                 .filter(row -> row.verdict() != Verdict.LEFT_OUT)
-                .flatMap(row -> row.why().stream())
+                .flatMap(row -> row.why().map(why -> heading(row) + why).stream())
                 .distinct()
                 .limit(MOST_SHOWN)
-                .forEach(why -> note("Not done: " + why + "."));
+                .forEach(this::remark);
         Exit exit = tell(outcome.caveats());
         if (amiss.stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
             note("What is unconfirmed is stored in the folder, and may or may not count. "
@@ -114,7 +114,11 @@ abstract class Sending extends TraderAction {
         return exit == Exit.OK && !amiss.isEmpty() ? Exit.FAILED : exit;
     }
 
-    private static boolean isAmiss(Outcome.Row row) {
+    private static String heading(Outcome.Row row) {
+        return row.verdict() == Verdict.UNCONFIRMED ? "Not confirmed: " : "Not done: ";
+    }
+
+    static boolean isAmiss(Outcome.Row row) {
         return switch (row.verdict()) {
             case DONE, PASSED_OVER -> false;
             case UNCONFIRMED, REFUSED, OVERRIDDEN, WAITING -> true;
