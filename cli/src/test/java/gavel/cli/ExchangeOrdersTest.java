@@ -31,7 +31,7 @@ class ExchangeOrdersTest extends Market {
     void aPayoutReportsWhatItPaidAndWhatItDidNot() throws IOException {
         enrol("short");
         ok("exchange list %s --name short --close +12s", file("lots", LOTS));
-        ok("bid place south 9990 --deposit 10000");
+        ok("bid place south 9990 --deposit 10000 --allow deposit");
         Path rows = file("payout", "account,amount\nshort,5000\n");
         assertThat(ok("exchange pay-out %s --reference week-9", rows))
                 .contains("Paid so far: 0.00", "Waiting for auctions to end: 5000.00");

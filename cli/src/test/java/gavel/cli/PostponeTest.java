@@ -49,7 +49,11 @@ class PostponeTest extends Market {
         Instant later = Instant.now().plusSeconds(7200);
         for (int repeat = 0; repeat < 2; repeat++) {
             ok("exchange postpone %s --name storm --close %s --reason Gale", file("lots", LOTS), later);
-            assertThat(run("bid again").err()).contains("safe from only 1 validator");
+            Ran again = run("bid again");
+            assertThat(again.exit()).as(again.toString()).isZero();
+            assertThat(again.err().contains("safe from only 1 validator"))
+                    .as("a warning, only when it carries bids over")
+                    .isEqualTo(repeat == 0);
         }
         assertThat(json("bid list").findValuesAsText("amount")).containsExactly("40.00", "35.00");
         assertThat(ok("auction list")).containsOnlyOnce("cancelled: Gale");
@@ -88,8 +92,8 @@ class PostponeTest extends Market {
         String id = json("exchange list %s --name daily --close +2h", file("lots", LOTS))
                 .path("auction")
                 .asText();
-        assertThat(run("bid again --auction %s", id).err()).contains("no bids in a cancelled auction");
-        assertThat(ok("bid again --from daily --auction %s", id)).contains("1 acknowledged");
+        ok("bid again --auction %s", id);
+        assertThat(json("bid list --auction %s", id).findValuesAsText("amount")).isEmpty();
         assertThat(refused("exchange cancel daily --reason Done")).contains("could be a repeat", id);
         ok("exchange cancel %s --reason Done", id);
     }

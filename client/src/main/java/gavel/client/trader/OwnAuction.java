@@ -67,7 +67,10 @@ final class OwnAuction {
             return trader.keys.likeliest();
         }
         VerifyingKey taken = admission()
-                .orElseThrow(() -> new ClusterException(true, trader.name() + " is not admitted to " + info().name()))
+                .orElseThrow(() -> new ClusterException(
+                        true,
+                        trader.name() + " is not admitted to " + info().name()
+                                + ": the exchange suspended it from that auction, or enrolled it after the close"))
                 .key();
         return trader.keys
                 .find(taken)
