@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * position in the list that was given.
  */
 public final class AccountLines implements LineRules.Table {
-    /** @param amountCents {@link Amounts#UNOPENABLE} for a withdrawal, and where the amount is not known */
+    /** Its amount is {@link Amounts#UNOPENABLE} for a withdrawal, and where it is not known. */
     public record Entry(int lot, Line line, Precedence precedence, long amountCents, long depositCents) {
         public static Entry of(Entries entries, int index, Digest slot, long amountCents) {
             return new Entry(
@@ -37,7 +37,7 @@ public final class AccountLines implements LineRules.Table {
     private final int[] below;
     private final BitSet tops = new BitSet();
 
-    /** @param inRankOrder each slot once, and those with no known rank last. Leave out barred and retired entries. */
+    /** Takes each slot once, and those with no known rank last. Leave out barred and retired entries. */
     public AccountLines(List<Entry> inRankOrder) {
         this.entries = List.copyOf(inRankOrder);
         this.below = new int[entries.size()];

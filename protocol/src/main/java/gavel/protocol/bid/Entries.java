@@ -167,12 +167,12 @@ public record Entries(byte[] bytes) {
         return affirms(bytes, index * SIZE) || (!isDated(bytes, index * SIZE) && !isPlain(index));
     }
 
-    /** @param slot this entry's */
+    /** The line of this entry, given its slot. */
     public Line line(int index, Digest slot) {
         return Line.startOf(isPlain(index) ? slot : Digest.read(bytes, index * SIZE + LINE_AT));
     }
 
-    /** @param slot this entry's */
+    /** This entry's place on its line, given its slot. */
     public Precedence precedence(int index, Digest slot) {
         return new Precedence(revision(index), isWithdrawal(index), slot);
     }

@@ -103,7 +103,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                             () -> Entries.putPlainHeader(out, draft.lot(), key, draft.deposit()));
             bids.add(new Unsealed(at, draft.bidder().shard(), draft.amount(), Scalar.random(random)));
         }
-        putCiphertexts(out, bids, random);
+        putCiphertexts(out.array(), bids, random);
         return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
     }
 
@@ -163,14 +163,15 @@ public record Sealer(Cluster cluster, Digest auction) {
                 bids.add(new Unsealed(at, value.bidder().shard(), value.amount().get(), r));
             }
         }
-        putCiphertexts(out, bids, random);
+        putCiphertexts(out.array(), bids, random);
         return sign(out.array(), values.stream().map(Value::bidder).toList());
     }
 
     /** A bid whose header has been written at this offset. */
     private record Unsealed(int at, int shard, Money amount, Scalar r) {}
 
-    private void putCiphertexts(ByteBuffer out, List<Unsealed> bids, RandomGenerator random) {
+    private void putCiphertexts(byte[] bytes, List<Unsealed> bids, RandomGenerator random) {
+        ByteBuffer out = ByteBuffer.wrap(bytes);
         List<Ciphertext> sealed = Tdh2.seal(
                 cluster.key(),
                 bids.stream().map(bid -> Amounts.encode(bid.amount())).toList(),
@@ -178,7 +179,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                 (i, u, body) -> {
                     Unsealed bid = bids.get(i);
                     out.put(bid.at() + Entries.U_AT, u.bytes()).put(bid.at() + Entries.BODY_AT, body);
-                    return Labels.bid(Entries.slot(auction, bid.shard(), out.array(), bid.at()));
+                    return Labels.bid(Entries.slot(auction, bid.shard(), bytes, bid.at()));
                 },
                 random);
         for (int i = 0; i < sealed.size(); i++) {
