@@ -82,6 +82,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a vote after the seal, once the clock is set back",
                             "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")",
+                            54,
                             29,
                             4)
                     .on("SET_BACK")
@@ -137,7 +138,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.VoteCollector",
                             "Certificate.stampNs(cluster, timesNs)",
                             "Math.min(java.util.Arrays.stream(timesNs).max().orElse(0), Long.MAX_VALUE / 2)"),
-            bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME, 4, 19)
+            bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME, 6, 4, 19)
                     .in("core.lane.Voter", "Math.max(floorNs, replica.ackedNs())", "0"),
             bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 845, 217, 23)
                     .on("clocks set back")
@@ -169,7 +170,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "record.number() <= lane.height() && record.stampNs()"),
             bug("a report of tips alone", RECEIPTS_ARE_REVEALED, 1, 3)
                     .in("core.lane.Tips", "replica.claims()", "List.of()"),
-            bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED, 39, 5)
+            bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED, 7, 39, 5)
                     .in(
                             "core.lane.Voter",
                             "replica.claim(claim);",
@@ -182,12 +183,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a batch firm once the next is certified",
                             NOTHING_THROWS + ": .* leaves out a firm batch",
+                            95,
                             415,
-                            154,
-                            168,
-                            54,
-                            64,
-                            41)
+                            154)
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",
@@ -196,7 +194,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lane",
                             "stampNs = recorded.of(number).orElseThrow().stampNs()",
                             "stampNs = recorded.of(number).map(Stamp::stampNs).orElseGet(() -> tip().orElseThrow().stampNs())"),
-            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED, 119, 17)
+            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED, 124, 119, 17)
                     .on("false_cuts")
                     .in(
                             "core.close.CutMaker",
@@ -233,13 +231,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
-            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 634, 523, 702, 109)
+            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 356, 634, 523)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Inheritance",
                             "lane -> lane.promises().stream())",
                             "lane -> lane.promises().stream().filter(it -> it.batch().number() == lane.height() + 1))"),
-            bug("no catch-up of claims", RECEIPTS_ARE_REVEALED, 16, 567)
+            bug("no catch-up of claims", RECEIPTS_ARE_REVEALED, 59, 16, 567)
                     .on("fork.*amnesia")
                     .in("core.lane.Inheritance", "memory.claims().forEach(this::inherit)", "{}"),
             bug("a vote clock taken on a peer's word", STAMPS_FOLLOW_HONEST_CLOCKS, 1101, 1983)
@@ -248,11 +246,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 885, 46)
                     .on("fork.*amnesia")
                     .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
-            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 32, 34, 42, 48)
+            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 21, 32, 34)
                     .in("core.lane.Inheritance", "if (left < 0) {", "if (false) {"),
-            bug("all certificates in one message", MESSAGES_STAY_SMALL, 32, 35, 23, 2)
+            bug("all certificates in one message", MESSAGES_STAY_SMALL, 41, 32, 35)
                     .in("core.lane.CertificateServer", "Gatherers.windowFixed(most())", "Gatherers.windowFixed(9999)"),
-            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 301, 117, 32, 46)
+            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 16, 301, 117)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
             bug("one lost disk too many", LOST_OR_FORKED, 634, 1144, 523)
@@ -271,7 +269,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16, 51)
                     .on("liars \\{")
                     .in("core.lane.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
-            bug("no lock in the log", ONE_LOG, 16, 44)
+            bug("no lock in the log", ONE_LOG, 42, 16, 44)
                     .in("core.log.Agreement", "if (proofs.lock().isPresent()) {", "if (false) {")
                     .in("core.log.Agreement", "&& proofs.lock().isEmpty()", "")
                     .in(
@@ -285,11 +283,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
+                            82,
                             75,
-                            35,
-                            124,
-                            429,
-                            253)
+                            35)
                     .on("SKEW")
                     .in("core.opening.Gate", "&& self.host().wallNs() >= auction.listing().closeNs()", ""),
             bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 2, 16)
@@ -297,6 +293,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a share for another auction's bid",
                             ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of",
+                            1,
                             4,
                             17)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
@@ -306,13 +303,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Vouchers",
                             "sorted.length - self.cluster().overlap()",
                             "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
-            bug("a word past a bad signature", FORGERY_COUNTS, 142, 163, 95, 31)
+            bug("a word past a bad signature", FORGERY_COUNTS, 157, 142, 163)
                     .on("WORTH_VOUCHING")
                     .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
             bug("one witness too few", MISLED, 53, 119)
                     .on("false_amounts")
                     .in("core.opening.AmountsVerifier", "self.cluster().overlap()", "self.cluster().overlap() - 1"),
-            bug("a witness counted twice", MISLED, 303, 354)
+            bug("a witness counted twice", MISLED, 53, 303, 354)
                     .on("false_amounts")
                     .in(
                             "protocol.opening.Endorsement",
@@ -323,7 +320,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Voter",
                             "ackedAfterCut.add(lane.id())) {",
                             "ackedAfterCut.add(lane.id())) { lane.candidate(lane.goal() + 1).ifPresent(batch -> addAck(batch, new Claim(lane.id(), batch.number(), closeNs - 1)));"),
-            bug("acks with the report of a boot that found the seal", LATE_ACKS_FOLLOW_THE_CUT, 6, 7)
+            bug("acks with the report of a boot that found the seal", LATE_ACKS_FOLLOW_THE_CUT, 1, 6, 7)
                     .on("POWER_CUT")
                     .in("core.close.Closing", "if (wasOpen) {", "if (true) {"),
             bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out", 4, 22)
@@ -358,7 +355,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a blind logged with no proof", PROGRESS + ": .*a blind with no proof", 104, 3)
                     .on("bad_blind")
                     .in("core.log.Agreement", "body.commands().stream().anyMatch(Command::isRetired)", "false"),
-            bug("an earlier revision that stands", CONFIRMED_VALUES_HOLD, 1)
+            bug("an earlier revision that stands", CONFIRMED_VALUES_HOLD, 3)
                     .in(
                             "protocol.bid.Precedence",
                             "Long.compare(revision, other.revision)",
@@ -370,13 +367,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "Boolean.compare(other.withdrawal, withdrawal)"),
             bug("the highest slot of equal revisions", RESULTS_MATCH_THE_MODEL, 1)
                     .in("protocol.bid.Precedence", "other.slot.compareTo(slot)", "slot.compareTo(other.slot)"),
-            bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 1)
+            bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 6)
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
-            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 1)
+            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 29)
                     .in("protocol.bid.LineRules", "break;", "continue;"),
-            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 1)
+            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 4)
                     .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
-            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 1)
+            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 3)
                     .on("liars \\{")
                     .in("core.lane.TickInbox", ".noneMatch(entries::isRetired)", ".noneMatch(_ -> false)"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
@@ -384,11 +381,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lanes",
                             "return replica.leaves().batches(skipped);",
                             "return replica.leaves().batches(skipped).stream().filter(it -> replica.lane(it.id().lane()).isFirm(it.id())).toList();"),
-            bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 1)
+            bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 3)
                     .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
-            bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes", 1)
+            bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes", 4)
                     .in("protocol.tally.Standing", "&& this != SUSPENDED", ""),
-            bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 1)
+            bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 4)
                     .in("protocol.ledger.Barring", "&& issuedNs < closeNs", ""),
             bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
                     .in(
