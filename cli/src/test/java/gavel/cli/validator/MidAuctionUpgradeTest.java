@@ -101,29 +101,44 @@ class MidAuctionUpgradeTest {
             }
         }
         ReleaseMaker.listForGood(folder, "next", "tied", "last");
-        admin.ok("bid send @ties.csv --auction next" + as("emil"));
+        admin.ok("bid send @ties.csv --auction next" + as("anna"));
         admin.ok("bid send @ties.csv --auction next" + as("cora"));
-        admin.ok("bid replace tied 190 --auction next" + as("emil"));
+        admin.ok("bid replace tied 190 --auction next" + as("anna"));
         admin.ok("bid withdraw tied --auction next" + as("cora"));
 
         admin.restartAt(CLOSE.minusSeconds(3), CONFIGS);
         assertThat(results())
                 .contains("tied,sold,cora,200.00,0.00,4,", "last,sold,dirk,150.00,0.00,4,")
                 .contains("replaced,sold,bert,250.00,0.00,3,", "withdrawn,sold,cora,120.00,0.00,3,")
-                .contains("later,sold,bert,310.00,0.00,3,")
-                .doesNotContain("in-flight,sold");
+                .contains("later,sold,bert,310.00,0.00,3,");
         for (String lot : ACKNOWLEDGED_LOTS) {
             assertThat(rowsNow(lot)).as(lot).isEqualTo(rowsThen(lot));
         }
         assertThat(admin.ok("auction results --wait --csv --auction next" + CLUSTER))
-                .contains("tied,sold,emil,190.00,0.00,4,", "last,sold,emil,150.00,0.00,2,");
+                .contains("tied,sold,anna,190.00,0.00,4,", "last,sold,anna,150.00,0.00,2,");
 
         admin.restartAt(Instant.now(), CONFIGS);
         assertAuditedWithEveryReceiptCounted();
         assertThat(admin.ok("bid list --auction open" + as("cora"))).contains("won", "lost");
+        // It had no receipt, so it counts only if some disk had its certificate. Its trader must be told which.
+        boolean inFlightCounts = results().contains("in-flight,sold,emil,77.00,0.00,1,");
+        assertThat(admin.gavel("bid list --csv --auction open" + as("emil"))
+                        .text()
+                        .contains(",won,"))
+                .isEqualTo(inFlightCounts);
         eventually(() -> assertThat(admin.ok("exchange accounts --csv" + EXCHANGE))
-                .contains("\nanna,10000.00,0.00,0.00,", "\nbert,9440.00,0.00,560.00,", "\ncora,9680.00,0.00,320.00,")
-                .contains("\ndirk,9710.00,0.00,290.00,", "\nemil,9660.00,0.00,340.00,"));
+                .contains("\nanna,9660.00,0.00,340.00,", "\nbert,9440.00,0.00,560.00,", "\ncora,9680.00,0.00,320.00,")
+                .contains(
+                        "\ndirk,9710.00,0.00,290.00,",
+                        inFlightCounts ? "\nemil,9923.00,0.00,77.00," : "\nemil,10000.00,0.00,0.00,"));
+    }
+
+    @Test
+    void itCanBeCancelledWhichFreesItsDeposits() throws Exception {
+        admin.start(CONFIGS);
+        admin.ok("exchange cancel open --reason Upgrade" + EXCHANGE);
+        eventually(() -> assertThat(admin.ok("exchange accounts --csv" + EXCHANGE))
+                .contains("\nanna,10000.00,0.00,0.00,", "\ndirk,9860.00,0.00,140.00,"));
     }
 
     @Test
