@@ -9,6 +9,8 @@ public final class AnyHeader {
     private AnyHeader() {}
 
     /**
+     * Writes the bytes up to {@link Entries#U_AT}.
+     *
      * @param unsealed it is a withdrawal or an affirmation
      * @param names a line with its salt and mark, a slot, or zero
      * @param revision a date from {@link Revision#LEAST} on, and below that a count or 0
