@@ -55,7 +55,10 @@ class PostponeTest extends Market {
                     .as("a warning, only when it carries bids over")
                     .isEqualTo(repeat == 0);
         }
-        assertThat(json("bid list").findValuesAsText("amount")).containsExactly("40.00", "35.00");
+        assertThat(json("bid list").findParents("amount"))
+                .map(bid ->
+                        bid.path("amount").asText() + " " + bid.path("state").asText())
+                .containsExactlyInAnyOrder("40.00 acknowledged", "35.00 acknowledged", "20.00 withdrawn");
         assertThat(ok("auction list")).containsOnlyOnce("cancelled: Gale");
     }
 
