@@ -9,6 +9,7 @@ import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.StoredBatch;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * Where each key's entries are among one auction's stored batches, certified or not. It takes about three longs for an entry,
- * and reads from the disk only those that an account does not know. For one thread.
+ * and looks up only those that an account does not know. For one thread.
  */
 final class EntryIndex {
     /** Bounds the reading for one reply. */
@@ -29,6 +30,9 @@ final class EntryIndex {
 
     /** @param more whether there are others that did not fit */
     record Page(Entries entries, boolean more) {}
+
+    /** An unsettled auction's lanes hold their entries in memory. The index does not keep them there once those let go. */
+    private record Source(BatchId batch, WeakReference<Entries> inMemory) {}
 
     /** One entry among its key's. */
     private record Place(Places places, int at) {
@@ -102,7 +106,7 @@ final class EntryIndex {
 
     private final LaneStore disk;
     private final int shard;
-    private final List<BatchId> batches = new ArrayList<>();
+    private final List<Source> batches = new ArrayList<>();
     private final Map<VerifyingKey, Places> byKey = new HashMap<>();
     private int added;
     private int size;
@@ -131,7 +135,7 @@ final class EntryIndex {
                 byKey.computeIfAbsent(entries.key(i), _ -> new Places())
                         .add(SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)), batches.size(), i);
             }
-            batches.add(batch.id());
+            batches.add(new Source(batch.id(), new WeakReference<>(entries)));
         }
     }
 
@@ -165,6 +169,12 @@ final class EntryIndex {
         return keys.stream().filter(byKey::containsKey).map(byKey::get);
     }
 
+    /** A batch that is in neither place has had no vote from here, so no receipt depends on this process's word. */
+    private Optional<Entries> entries(Source source) {
+        return Optional.ofNullable(source.inMemory().get())
+                .or(() -> disk.batch(source.batch()).map(StoredBatch::entries));
+    }
+
     private Page read(List<Place> unknown) {
         List<Place> read = new ArrayList<>();
         List<Entries> entries = new ArrayList<>();
@@ -172,12 +182,11 @@ final class EntryIndex {
         int next = 0;
         for (int reads = 0; reads < BATCHES_PER_PAGE && next < most; reads++) {
             int position = unknown.get(next).batch();
-            // A batch that is not on disk yet has had no vote from here, so no receipt depends on this process's word.
-            Optional<StoredBatch> batch = disk.batch(batches.get(position));
+            Optional<Entries> batch = entries(batches.get(position));
             for (; next < most && unknown.get(next).batch() == position; next++) {
                 if (batch.isPresent()) {
                     read.add(unknown.get(next));
-                    entries.add(batch.get().entries().only(unknown.get(next).index()));
+                    entries.add(batch.get().only(unknown.get(next).index()));
                 }
             }
         }
