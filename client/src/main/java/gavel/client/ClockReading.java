@@ -41,14 +41,20 @@ final class ClockReading {
     private static final Duration ASTRAY = Duration.ofSeconds(5);
 
     private final List<Sample> samples;
-    private final int overlap;
     private final Moment began;
+
+    // What an honest clock is known to have passed, and what one is known not to have, as they stood when it began.
+    private final long passedNs;
+    private final long notYetNs;
 
     /** @param began before the first of the samples was asked for */
     ClockReading(List<Sample> samples, int overlap, Moment began) {
         this.samples = List.copyOf(samples);
-        this.overlap = overlap;
         this.began = began;
+        this.passedNs = Figures.<Long>of(samples.stream().map(sample -> sample.leastNs(began)), overlap)
+                .reached();
+        this.notYetNs = Figures.<Long>of(samples.stream().map(sample -> sample.mostNs(began)), overlap)
+                .notExceeded();
     }
 
     int size() {
@@ -66,15 +72,12 @@ final class ClockReading {
 
     /** The latest time that some honest validator's clock is known to have passed. */
     long passedNs(Moment now) {
-        return Figures.<Long>of(samples.stream().map(sample -> sample.leastNs(now)), overlap)
-                .reached();
+        return passedNs + age(now).toNanos();
     }
 
     /** This machine's own time, corrected only as far as an honest validator bears out. */
     long estimateNs(Moment now) {
-        long notYetNs = Figures.<Long>of(samples.stream().map(sample -> sample.mostNs(now)), overlap)
-                .notExceeded();
-        return Math.max(passedNs(now), Math.min(now.wallNs(), notYetNs));
+        return Math.max(passedNs(now), Math.min(now.wallNs(), notYetNs + age(now).toNanos()));
     }
 
     /** Names the validators whose clocks are far from the estimate, if there are any. */

@@ -5,7 +5,6 @@ import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
-import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
@@ -36,10 +35,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reads from the cluster, trusting no single validator. What has a proof is verified against the cluster file, and the
@@ -55,12 +52,14 @@ public final class Reader {
 
     private final Client client;
     private final Cluster cluster;
+    private final Funds funds;
     /** Open auctions that matched their listings, which are too large to fetch at every poll. */
     private final Set<AuctionInfo> matched = ConcurrentHashMap.newKeySet();
 
     Reader(Client client) {
         this.client = client;
         this.cluster = client.cluster();
+        this.funds = new Funds(client);
     }
 
     /** One process's own word, unverified. */
@@ -337,27 +336,12 @@ public final class Reader {
      * of funds.
      */
     public CompletableFuture<AccountInfo> account(String account, SigningKey key) {
-        return account(account, key, "");
+        return funds.account(account, key, "");
     }
 
     /** The same once the validators have counted every entry that has a receipt by now. In a rush that can take seconds. */
     public CompletableFuture<AccountInfo> countedAccount(String account, SigningKey key) {
-        return account(account, key, "?" + COUNTED);
-    }
-
-    private CompletableFuture<AccountInfo> account(String account, SigningKey key, String query) {
-        Call call = Call.get(Urls.account(Names.check("account", account)) + query);
-        return Futures.map(
-                client.withPass(
-                        call,
-                        key,
-                        signed -> ask(cluster.shardOf(account), signed, AccountInfo.class)
-                                .until(views ->
-                                        held(views, AccountInfo::balance).isBetweenHonestViews())
-                                .makingDo()
-                                .agreed(info -> withHeld(info, Money.ZERO))),
-                views -> withHeld(
-                        views.getFirst(), held(views, AccountInfo::balance).reached()));
+        return funds.account(account, key, "?" + COUNTED);
     }
 
     /**
@@ -367,32 +351,18 @@ public final class Reader {
      * @param after an auction that has ended, and whose end the balances must include
      */
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after) {
-        return ofEveryShard(shard -> balances(exchange, after, shard));
+        return funds.ofEveryShard(shard -> balances(exchange, after, shard));
     }
 
     /** The same once the validators have counted every entry that has a receipt by now. */
     public CompletableFuture<List<Balance>> countedBalances(SigningKey exchange) {
-        return ofEveryShard(shard -> balances(exchange, "&" + COUNTED, shard));
-    }
-
-    private CompletableFuture<List<Balance>> ofEveryShard(IntFunction<CompletableFuture<List<Balance>>> read) {
-        List<CompletableFuture<List<Balance>>> shards =
-                IntStream.range(0, cluster.shards()).mapToObj(read).toList();
-        return Futures.map(
-                Futures.all(shards), all -> all.stream().flatMap(List::stream).toList());
+        return funds.ofEveryShard(shard -> funds.balances(exchange, "&" + COUNTED, shard));
     }
 
     /** The same for the accounts of one shard. */
     public CompletableFuture<List<Balance>> balances(SigningKey exchange, Optional<Digest> after, int shard) {
-        return balances(exchange, after.map(auction -> "&after=" + auction).orElse(""), shard);
-    }
-
-    private CompletableFuture<List<Balance>> balances(SigningKey exchange, String query, int shard) {
-        return Paging.list(
-                from -> client.withPass(
-                        Call.get(Urls.ACCOUNTS + "?from=" + from + query), exchange, call -> balances(shard, call)),
-                Replies.Balances::balances,
-                Replies.Balances::next);
+        return funds.balances(
+                exchange, after.map(auction -> "&after=" + auction).orElse(""), shard);
     }
 
     /** Throws unless {@code sound}, so that an inquiry asks another validator. */
@@ -401,40 +371,6 @@ public final class Reader {
             throw new MalformedException("its " + answer.getClass().getSimpleName() + " does not verify");
         }
         return answer;
-    }
-
-    private CompletableFuture<Replies.Balances> balances(int shard, Call call) {
-        CompletableFuture<List<Replies.Balances>> agreed = ask(shard, call, Replies.Balances.class)
-                .until(pages -> held(pages).allMatch(Figures::isBetweenHonestViews))
-                .agreed(page -> new Replies.Balances(
-                        page.balances().stream()
-                                .map(balance -> balance.withHeld(Money.ZERO))
-                                .toList(),
-                        page.next()));
-        return Futures.map(agreed, pages -> {
-            Replies.Balances first = pages.getFirst();
-            List<Figures<Money>> held = held(pages).toList();
-            return new Replies.Balances(
-                    IntStream.range(0, held.size())
-                            .mapToObj(i ->
-                                    first.balances().get(i).withHeld(held.get(i).reached()))
-                            .toList(),
-                    first.next());
-        });
-    }
-
-    /** For each account on a page of which these are several validators' copies. */
-    private Stream<Figures<Money>> held(List<Replies.Balances> pages) {
-        return IntStream.range(0, pages.getFirst().balances().size())
-                .mapToObj(i -> held(pages, page -> page.balances().get(i)));
-    }
-
-    private <T> Figures<Money> held(List<T> views, Function<T, Balance> balance) {
-        return Figures.of(views.stream().map(balance).map(Balance::held), cluster.overlap());
-    }
-
-    private static AccountInfo withHeld(AccountInfo info, Money held) {
-        return new AccountInfo(info.balance().withHeld(held), info.admissions());
     }
 
     private void pollResult(int validator, Digest auction, CompletableFuture<CertifiedResult> result) {
