@@ -36,7 +36,7 @@ public class TraderSpeed {
         int count = Integer.parseInt(args[3]);
         run(args, (bids, amount) -> IntStream.range(0, count)
                 .mapToObj(i -> CompletableFuture.supplyAsync(
-                        () -> bids.replace("r" + i, amount, Optional.empty(), Consent.NONE), Thread::startVirtualThread))
+                        () -> bids.replace("r" + i, amount, Optional.empty(), false), Thread::startVirtualThread))
                 .toList()
                 .stream()
                 .map(CompletableFuture::join)

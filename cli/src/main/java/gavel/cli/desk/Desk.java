@@ -86,7 +86,7 @@ final class Desk {
 
     /** Needs no validator, so the page can list the bids through any outage. */
     Statement storedStatement(Digest auction) {
-        return bids(auction).stored();
+        return bids(auction).storedStatement();
     }
 
     List<String> lots(Digest auction) {

@@ -52,11 +52,12 @@ public final class Bids {
 
     /** @param anyAmount allows amounts outside their lots' ranges, and no other slip */
     public Outcome place(List<Wish> wishes, boolean anyAmount, Progress progress) {
-        return place(wishes, anyAmount ? Consent.of(Slip.Kind.RANGE) : Consent.NONE, progress);
+        return place(wishes, new Consent(anyAmount, false), progress);
     }
 
     /** Replaces the bid with this reference, lot or start of a slot, and returns the new one. */
-    public OwnBid replace(String which, Money amount, Optional<Money> deposit, Consent consent) {
+    public OwnBid replace(String which, Money amount, Optional<Money> deposit, boolean anyAmount) {
+        Consent consent = new Consent(anyAmount, false);
         return replace(List.of(new Repricing(BidName.of(which), amount, deposit)), consent, Progress.NONE)
                 .bids()
                 .getFirst();
@@ -70,16 +71,18 @@ public final class Bids {
         return send(new Request.Withdraw(names), Consent.NONE, progress);
     }
 
-    /** Withdraws one bid, and throws ClusterException unless that is confirmed. */
-    public Outcome withdraw(String which) {
-        Outcome outcome = withdraw(List.of(BidName.of(which)), Progress.NONE);
-        Outcome.Row row = outcome.rows().getFirst();
+    /** Withdraws one bid and returns it. It throws unless that is confirmed, and also if the lot showed no bid. */
+    public OwnBid withdraw(String which) {
+        Outcome.Row row =
+                withdraw(List.of(BidName.of(which)), Progress.NONE).rows().getFirst();
         if (row.why().isPresent()) {
             throw new ClusterException(
                     row.verdict() != Verdict.UNCONFIRMED,
                     "the withdrawal is not confirmed: " + row.why().get());
         }
-        return outcome;
+        return row.bid()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "there was no bid to withdraw on " + row.step().lot()));
     }
 
     /** Reads the cluster and sends nothing. Without a quorum it gives what the folder has, with a doubt. */
@@ -88,8 +91,12 @@ public final class Bids {
     }
 
     /** What the folder has, without the cluster. Its doubt is that of this process's last read. */
-    public Statement stored() {
+    public Statement storedStatement() {
         return statement(auction.survey.last());
+    }
+
+    public List<OwnBid> stored() {
+        return storedStatement().bids();
     }
 
     /** The bids of a {@link #statement}. It throws if that has a doubt. */

@@ -7,6 +7,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,9 @@ final class Command {
      * A plan whose entries are on disk, unless it had mistakes.
      *
      * @param sealed those that it made
+     * @param unread whether it went by the folder alone
      */
-    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed) {
+    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed, boolean unread) {
         List<Word> words() {
             return Stream.concat(sealed.stream(), planned.resends().stream()).toList();
         }
@@ -128,7 +130,10 @@ final class Command {
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
             List<Fact.Sealed> sealed = auction.trader.sealing(auction.id).seal(drafts, auction.key(), setting);
             return new Stored(
-                    auction, planned, sealed.stream().map(auction.store::add).toList());
+                    auction,
+                    planned,
+                    sealed.stream().map(auction.store::add).toList(),
+                    reading.shortfall().isPresent());
         });
     }
 
@@ -152,7 +157,9 @@ final class Command {
                     view,
                     reading.doubt(),
                     auction.trader.client.clock().strays());
-            Caveats caveats = auction.caveats(view, reading, verdicts.unexpected(), unwritten);
+            List<String> alerts = new ArrayList<>(verdicts.unexpected());
+            alerts.addAll(stored.unread() ? verdicts.undone() : List.of());
+            Caveats caveats = auction.caveats(view, reading, alerts, unwritten);
             Optional<String> doubt = caveats.doubt().or(verdicts::unconfirmedBeside);
             return new Outcome(
                     view.auction(),

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The slips that a trader means. No part implies another.
@@ -15,6 +16,15 @@ public record Consent(Set<Slip.Kind> kinds, Set<String> ids) {
     public Consent {
         kinds = Set.copyOf(kinds);
         ids = Set.copyOf(ids);
+    }
+
+    /** @param anyAmount allows amounts outside their lots' ranges */
+    public Consent(boolean anyAmount, boolean further) {
+        this(
+                Stream.of(Slip.Kind.RANGE, Slip.Kind.FURTHER)
+                        .filter(kind -> kind == Slip.Kind.RANGE ? anyAmount : further)
+                        .collect(Collectors.toSet()),
+                Set.of());
     }
 
     public static Consent of(Slip.Kind... kinds) {

@@ -31,9 +31,9 @@ public sealed interface Fact {
     record Sealed(Entries entry, String lot, Optional<Money> amount, String reference, long givenNs, boolean timed)
             implements Fact {}
 
-    /** An entry that validators showed. */
+    /** An entry that validators showed. If the folder lacked its key, it may get that later and read the amount then. */
     @Tag(2)
-    record Found(Entries entry, String lot, Optional<Money> amount) implements Fact {}
+    record Found(Entries entry, String lot, Optional<Money> amount, boolean lackedKey) implements Fact {}
 
     /** Receipts from one batch, which share its certificate. */
     @Tag(3)

@@ -73,6 +73,11 @@ final class LineView {
         return words.subList(0, words.indexOf(word) + 1);
     }
 
+    /** The word that this one overrides. */
+    Optional<Word> below(Word word) {
+        return words.stream().dropWhile(other -> !other.equals(word)).skip(1).findFirst();
+    }
+
     /** Whether the last word is a bid. */
     boolean isWanted() {
         return top().filter(word -> !word.isWithdrawal()).isPresent();

@@ -20,6 +20,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Progress progress) {
+        readBackWithNewKeys();
         if (trader.stores.look(this::lacksNothing)) {
             return Optional.empty();
         }
@@ -51,6 +52,21 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         return Futures.join(trader.client
                 .reader()
                 .hasOtherEntries(validator, auction, trader.name(), trader.keys.likeliest(), knownSlots()));
+    }
+
+    private void readBackWithNewKeys() {
+        List<Word> readable = trader.stores.look(() -> store().words().lackedKey().stream()
+                .filter(word -> store().words().terms().isPresent()
+                        && trader.keys.find(word.entry.key(0)).isPresent())
+                .toList());
+        if (!readable.isEmpty()) {
+            List<Fact.Found> found =
+                    trader.sealing(auction.id()).readBack(Word.bytes(readable), trader.keys.all(), terms().listing());
+            var _ = trader.stores.look(() -> {
+                found.forEach(store()::learn);
+                return found;
+            });
+        }
     }
 
     private boolean lacksNothing() {

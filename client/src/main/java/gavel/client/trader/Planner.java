@@ -75,6 +75,7 @@ final class Planner {
             case Request.Withdraw(List<BidName> names) -> new Changing(planner).withdraw(names);
             case Request.Again(List<BidName> without) -> new Carrying(planner).again(without);
         }
+        planner.checkFunds();
         return planner.planned();
     }
 
@@ -224,7 +225,7 @@ final class Planner {
         return deposit.cents() - amount.cents() <= amount.cents() / TELLING_MARGIN;
     }
 
-    private Planned planned() {
+    private void checkFunds() {
         if (view.isOpen()) {
             // A deposit that goes down frees nothing yet, since the close may fall between two changes.
             BigInteger rises = drafts.values().stream()
@@ -233,6 +234,9 @@ final class Planner {
                     .reduce(BigInteger.ZERO, BigInteger::add);
             setting.funds().lack(rises).ifPresent(lack -> mistake(Optional.empty(), lack));
         }
+    }
+
+    private Planned planned() {
         drafts.values().stream()
                 .filter(draft -> draft.amount().isPresent()
                         && expected.containsKey(draft.id().lot()))

@@ -81,7 +81,8 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
                             listing.lots().get(all.lot(i)).name(),
                             byKey.stream()
                                     .flatMap(cents -> Amounts.money(cents[i]).stream())
-                                    .findFirst()));
+                                    .findFirst(),
+                            keys.stream().noneMatch(key -> key.verifyingKey().equals(all.key(i)))));
         });
     }
 

@@ -117,6 +117,7 @@ final class Survey {
     }
 
     private Reading read() {
+        trader.keys.reload();
         long unsure = trader.client.answersWithoutQuorum();
         Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
         try {

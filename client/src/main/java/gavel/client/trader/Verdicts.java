@@ -71,6 +71,20 @@ final class Verdicts {
                 .toList();
     }
 
+    /** For a plan that had no read: what it has undone without knowing. */
+    List<String> undone() {
+        return planned.steps().stream()
+                .flatMap(step -> Optional.ofNullable(words.get(line(step)))
+                        .filter(word -> sealed.contains(word) && !word.isWithdrawal())
+                        .flatMap(word -> view.line(word.id).below(word).filter(old -> !old.saysTheSame(word)))
+                        .filter(old -> !step.latest().equals(Optional.of(old.slot)))
+                        .filter(old -> old.isWithdrawal() || step.action() == Action.PLACE)
+                        .map(old -> "the bid on %s was sent without a read, and overrides another machine's %s"
+                                .formatted(step.lot(), old.isWithdrawal() ? "withdrawal" : "bid"))
+                        .stream())
+                .toList();
+    }
+
     private Outcome.Row row(Step step) {
         LineView line = view.line(line(step));
         if (step.action() == Action.LEAVE_OUT) {

@@ -40,6 +40,7 @@ final class Words {
     private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
     private final Set<Word> unproven = new LinkedHashSet<>();
+    private final Set<Word> lackedKey = new HashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
     private Optional<Terms> terms = Optional.empty();
     private long readNs;
@@ -102,6 +103,11 @@ final class Words {
         return unproven;
     }
 
+    /** Those that were found while the folder lacked their key. */
+    Collection<Word> lackedKey() {
+        return lackedKey;
+    }
+
     Optional<Word> in(Digest slot) {
         return Optional.ofNullable(bySlot.get(slot));
     }
@@ -148,7 +154,11 @@ final class Words {
     void apply(Fact fact) {
         switch (fact) {
             case Fact.Sealed sealed -> add(sealed);
-            case Fact.Found found -> name(add(found.entry(), found.lot(), found.amount()), "");
+            case Fact.Found found -> {
+                Word word = add(found.entry(), found.lot(), found.amount());
+                name(word, "");
+                var _ = found.lackedKey() ? lackedKey.add(word) : lackedKey.remove(word);
+            }
             case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> leaves) ->
                 leaves.forEach(leaf -> learn(leaf.slot(), word -> {
                     word.receipt = word.receipt.or(() -> Optional.of(new Receipt(certificate, leaf.path())));

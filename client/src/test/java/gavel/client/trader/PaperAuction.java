@@ -157,6 +157,9 @@ final class PaperAuction {
         final List<SigningKey> keys = new ArrayList<>(List.of(key));
         boolean writeOnly;
 
+        /** Of the last request, as they would be had it gone without a read. */
+        List<String> alerts = List.of();
+
         /** How far this machine's clock is ahead. */
         long aheadNs;
 
@@ -216,6 +219,12 @@ final class PaperAuction {
                     .toList();
         }
 
+        /** As a running program has it when its read is late. */
+        Setting settingByStopwatch() {
+            readNs = timeNs + 1_000_000_000;
+            return setting(Way.OUTAGE);
+        }
+
         Setting setting(Way way) {
             timeNs += 1_000_000_000;
             if (way != Way.OUTAGE) {
@@ -258,7 +267,10 @@ final class PaperAuction {
             View after = new View(
                     setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
             Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE);
-            return new Verdicts(planned, words, after, doubt, Optional.empty()).rows();
+            Verdicts verdicts = new Verdicts(planned, words, after, doubt, Optional.empty());
+            alerts = Stream.concat(verdicts.unexpected().stream(), verdicts.undone().stream())
+                    .toList();
+            return verdicts.rows();
         }
 
         private void read() {

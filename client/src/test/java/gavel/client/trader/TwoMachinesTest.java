@@ -234,6 +234,24 @@ class TwoMachinesTest {
     }
 
     @Test
+    void aReplacementThatRevivesABidForLackOfAReadSaysSo() {
+        main.send(place("north", 100));
+        auction.machine().send(withdraw("north"));
+        Setting unread = main.settingByStopwatch();
+        main.carryOut(Way.CONFIRMED, unread, Planner.plan(unread, replace("north", 50), Consent.NONE));
+        assertThat(main.alerts).singleElement().asString().contains("overrides another machine's withdrawal");
+    }
+
+    @Test
+    void aSoleBidIsToldOfAFurtherOneThatCameBesideIt() {
+        Setting setting = main.setting(Way.CONFIRMED);
+        Planner.Planned planned = Planner.plan(setting, place("south", 100), Consent.NONE);
+        auction.machine().send(place("south", 100), Slip.Kind.FURTHER);
+        main.carryOut(Way.CONFIRMED, setting, planned);
+        assertThat(main.alerts).singleElement().asString().contains("another bid of 100.00 on south");
+    }
+
+    @Test
     void aWriteOnlyBidIsListedElsewhereWithoutItsAmountAndCanBeWithdrawnThere() {
         main.writeOnly = true;
         main.send(place(wish("north", 100, "a")));
