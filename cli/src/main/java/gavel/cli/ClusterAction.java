@@ -25,9 +25,8 @@ public abstract class ClusterAction extends Action {
     protected static Optional<String> handedOver(Client client) {
         try {
             return Futures.await(client.reader().successor())
-                    .map(
-                            _ ->
-                                    "This cluster has handed over, so later auctions, also of the same name, need the new cluster file.");
+                    .map(heir -> "This cluster has handed over to cluster " + heir
+                            + ", so later auctions need that one's cluster file.");
         } catch (ClusterException _) {
             return Optional.empty();
         }
