@@ -31,6 +31,9 @@ function describe(bid: OwnBid, { stage }: Auction, winners: Set<string> | undefi
     return winners ? ["Did not win", "plain"] : ["Outcome not read yet", "wait"];
   }
   const { change } = bid;
+  if (bid.state === "unconfirmed" && bid.rank && !change) {
+    return ["Receipt, but in doubt", "wait"];
+  }
   const [label, tone] = STATES[change && bid.rank && stands(bid) ? "acknowledged" : bid.state];
   const why = change?.reason ?? bid.reason;
   const changing =
@@ -61,7 +64,7 @@ export function Bids({ auction, statement: { bids, earlier }, wasRead, winnings,
       cell: (bid) => (
         <>
           <StatusPill of={state(bid)} />
-          {bid.remark && <span class="remark">{sentence(bid.remark)}</span>}
+          {bid.remark && auction.stage !== "cancelled" && <div class="remark minor">{sentence(bid.remark)}</div>}
         </>
       ),
     },

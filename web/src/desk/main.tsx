@@ -75,6 +75,7 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
           auction={auction}
           clockAheadMs={seen.clockAheadMs}
           quorum={quorum}
+          barred={refusal !== undefined}
           changes={changes}
           onChange={onChange}
         />

@@ -37,7 +37,7 @@ export function Winnings({ winnings, bids }: { winnings: Won[]; bids: OwnBid[] }
 
 /** What has no receipt, in an auction that has not ended. */
 export function Unconfirmed({ bids, bidding }: { bids: OwnBid[]; bidding: boolean }) {
-  const due = bids.filter(({ state }) => state === "unconfirmed");
+  const due = bids.filter(({ state, rank, change }) => state === "unconfirmed" && (change || !rank));
   if (due.length === 0) {
     return null;
   }

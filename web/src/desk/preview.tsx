@@ -55,14 +55,15 @@ function figures(kind: Form["kind"], steps: Step[]): Record<string, string> {
   }
 }
 
-function Note({ step: { action, beside, slips, whyLeftOut } }: { step: Step }) {
+function Note({ step: { action, from, deposit, beside, slips, whyLeftOut } }: { step: Step }) {
   const [other, ...rest] = beside;
   const besideOthers = `Beside your ${amount(other?.amount)}${rest.length > 0 ? " and more" : ""}`;
   const notes = slips.map(({ kind }) => (kind === "further" && other ? besideOthers : SLIPS[kind].note));
   return (
     <>
-      {notes.length > 0 ? <Pill tone="bad">{notes.join(". ")}</Pill> : ACTIONS[action]}
-      {whyLeftOut && <span class="remark">{sentence(whyLeftOut)}</span>}
+      {notes.length > 0 ? <Pill tone="bad">{notes.join(". ")}</Pill> : <span class="note">{ACTIONS[action]}</span>}
+      {action === "replace" && deposit !== from?.deposit && <div class="remark">New deposit: {amount(deposit)}</div>}
+      {whyLeftOut && <div class="remark">{sentence(whyLeftOut)}</div>}
     </>
   );
 }
@@ -89,16 +90,18 @@ function columns(form: Form, onForm: (form: Form) => void): Column<Step>[] {
     numeric: true,
     cell: ({ from }) => (from ? amount(from.amount) : "No bid"),
   };
-  const then = (heading: string): Column<Step>[] => [
-    { heading, numeric: true, cell: (step) => amount(step.amount ?? step.from?.amount) },
-    { heading: "Deposit", numeric: true, cell: ({ deposit }) => amount(deposit) },
-  ];
+  const offer = (heading: string): Column<Step> => ({
+    heading,
+    numeric: true,
+    cell: (step) => amount(step.amount ?? step.from?.amount),
+  });
+  const deposit: Column<Step> = { heading: "Deposit", numeric: true, cell: (step) => amount(step.deposit) };
   return [
     ...(form.kind === "again" ? [tick] : []),
     { heading: "Lot", wraps: true, cell: ({ lot }) => lot },
-    ...(form.kind === "withdraw" ? [now] : form.kind === "replace" ? [now, ...then("Then")] : then("Amount")),
+    ...(form.kind === "withdraw" ? [now] : form.kind === "replace" ? [now, offer("Then")] : [offer("Amount"), deposit]),
     { heading: "Reference", minor: true, cell: ({ reference }) => <span class="reference">{reference}</span> },
-    { heading: "Note", wraps: true, cell: (step) => <Note step={step} /> },
+    { heading: "Note", cell: (step) => <Note step={step} /> },
   ];
 }
 
@@ -112,7 +115,7 @@ function Slips({ slips, allowed, onAllow }: { slips: Slip[]; allowed: Set<string
       <Notice key={kind} tone="bad">
         {lines(ofKind.map(({ message }) => message))}
         {kind === "further" &&
-          "\nSending does not correct a bid: both would stand, and if you win you pay the higher. To correct one, cancel this, and press Change or give the file as new amounts."}
+          "\nTo replace it, cancel this, and press Change beside it or give the file as new amounts."}
         <label>
           <input
             type="checkbox"

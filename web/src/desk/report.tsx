@@ -14,6 +14,13 @@ const DONE: Record<Form["kind"], string> = {
   withdraw: "Withdrawn",
 };
 
+const SENDING: Record<Form["kind"], string> = {
+  place: "Bidding",
+  again: "Placing bids again",
+  replace: "Re-pricing",
+  withdraw: "Withdrawing",
+};
+
 /** The worst comes first, and gives the report its colour. */
 const NOT_DONE: [Verdict, string, Tone][] = [
   ["refused", "Refused", "bad"],
@@ -65,6 +72,10 @@ function leftOut(form: Form, { rows }: Outcome): Form | undefined {
   return form.kind === "replace" && again.length > 0 ? { kind: "replace", rows: again } : undefined;
 }
 
+/** Whether the table leaves no doubt about the outcome's rows. A withdrawal from a lot that showed no bid has no row there. */
+const answers = ({ bids, caveats }: Shown, { rows }: Outcome) =>
+  !caveats.doubt && rows.every(({ bid }) => bid) && bids.every(({ state }) => state !== "unconfirmed");
+
 interface Props {
   auction: Auction;
   sent: Sent;
@@ -77,7 +88,9 @@ export function Report({ auction, sent: { form, progress, answer }, statement, o
     const { done = 0, total = 0 } = progress ?? {};
     return (
       <Answer tone="plain" about={form}>
-        {total === 0 ? "Sealing and sending…" : `Sending: ${number(done)} of ${number(total)} answered.`}
+        {SENDING[form.kind]}
+        {form.kind !== "again" && form.rows.length === 1 && ` on ${form.rows[0]?.lot}`}…
+        {total > 1 && ` ${number(done)} of ${number(total)} answered.`}
         <progress aria-label="Sending" max={total || 1} value={done} />
       </Answer>
     );
@@ -90,9 +103,14 @@ export function Report({ auction, sent: { form, progress, answer }, statement, o
   if (isHere && auction.stage === "cancelled" && tone !== "bad" && !has("waiting")) {
     return null;
   }
-  const isCertain =
-    statement && statement.askedMs > atMs && !statement.bids.some(({ state }) => state === "unconfirmed");
-  if (isHere && has("unconfirmed") && tone !== "bad" && isCertain) {
+  if (
+    isHere &&
+    has("unconfirmed") &&
+    tone !== "bad" &&
+    statement &&
+    statement.askedMs > atMs &&
+    answers(statement, outcome)
+  ) {
     return (
       <Answer tone="plain" about={answer}>
         What had no receipt now has its answer, which the table shows.

@@ -99,11 +99,13 @@ interface Props {
   /** Absent if the validators have not been heard. */
   clockAheadMs: number | undefined;
   quorum: boolean;
+  /** Whether the cluster refuses this key. */
+  barred: boolean;
   changes: number;
   onChange(): void;
 }
 
-export function Trading({ auction, clockAheadMs, quorum, changes, onChange }: Props) {
+export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChange }: Props) {
   const { statement, wasRead, error } = useStatement(auction, changes);
   const instructions = useInstructions(auction, onChange);
   const { failure, sent, preview, send, cancel } = instructions;
@@ -145,12 +147,14 @@ export function Trading({ auction, clockAheadMs, quorum, changes, onChange }: Pr
         />
       ))}
       {failure !== undefined && <Failure error={failure} />}
-      <Giving
-        auction={auction}
-        bidding={bidding}
-        bids={wasRead || bids.length > 0 ? bids : undefined}
-        instructions={instructions}
-      />
+      {!barred && (
+        <Giving
+          auction={auction}
+          bidding={bidding}
+          bids={wasRead || bids.length > 0 ? bids : undefined}
+          instructions={instructions}
+        />
+      )}
       {error !== undefined && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
       {statement && <Warnings caveats={statement.caveats} />}
       {!hasEnded(auction) && <Unconfirmed bids={bids} bidding={bidding} />}
@@ -166,7 +170,7 @@ export function Trading({ auction, clockAheadMs, quorum, changes, onChange }: Pr
           statement={statement}
           wasRead={wasRead}
           winnings={won.value ?? undefined}
-          onChange={mayChange ? setChanging : undefined}
+          onChange={mayChange && !barred ? setChanging : undefined}
         />
       )}
       {changing && (
