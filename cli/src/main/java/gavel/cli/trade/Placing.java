@@ -149,6 +149,9 @@ abstract class Placing extends Sending {
             outcome.rows().stream()
                     .filter(row -> row.verdict() == Verdict.LEFT_OUT)
                     .forEach(row -> note(leftOut(row.step())));
+            if (outcome.rows().isEmpty()) {
+                note("No bid was waiting. Only those in cancelled listings of this name do, or under a revoked key.");
+            }
             if (outcome.rows().stream().anyMatch(row -> row.step().action() == Plan.Action.CARRY)) {
                 note(("A cancelled listing's bids are never opened, but after its close they are safe from only %s "
                                 + "acting together, not %d. To change an amount, use 'gavel bid replace'.")
