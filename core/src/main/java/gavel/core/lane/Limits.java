@@ -44,7 +44,7 @@ public final class Limits {
     /** What any message counts as. */
     static final int MESSAGE_COST = 200;
 
-    /** A bid takes 620 bytes, a replacement up to 690, a batch or a lot less, and the tally and the collector the rest. */
+    /** An entry takes about 630 bytes, a batch or a lot less, and the tally and the collector the rest. */
     private static final int HEAP_BYTES_PER_ENTRY = 750;
 
     private static final int LIVE_BYTES_PER_ENTRY = 700;
