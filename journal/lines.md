@@ -61,22 +61,25 @@ combining those chunks again after the close.
 - A slot joins its line only once a copy's signature has verified, and lines go by key. So nothing is ever taken off a line: a bar voids a whole key.
 - A slot always goes on top, and a line that is then out of order is sorted after the close. Inserting in place would cost the square of a line's length if a sender filed it backwards.
 
-`TallyTiming` ran 1.5 million entries, in the first round of a fresh JVM on 4 cores of a shared AMD EPYC with a load average of about 25. Old and new alternated, three times each. The old tally got the same entries as plain
+`TallyTiming` ran 1.5 million entries, in the first round of a fresh JVM on 4 cores of a shared AMD EPYC with a load average of about 45. Old and new alternated, three times each. The old tally got the same entries as plain
 bids and dated changes. Times are one thread's processor time in ms, lowest to highest.
 
 | day | tally | bytes an entry | filing, during bidding | standings, on one thread | all the work after the close |
 | --- | --- | --- | --- | --- | --- |
-| first bids only | old | 99 to 101 | 1,763 to 1,925 | 48 to 78 | 553 to 783 |
-| | new | 130 | 1,914 to 2,547 | 101 to 135 | 711 to 956 |
-| half are changes | old | 104 to 106 | 1,495 to 2,628 | 3,216 to 4,472 | 4,786 to 6,697 |
-| | new | 125 to 127 | 2,799 to 3,576 | 155 to 200 | 913 to 1,329 |
-| the same, with tight funds | old | 104 to 105 | 672 to 1,919 | 3,018 to 6,551 | 3,743 to 7,995 |
-| | new | 125 | 2,444 to 3,403 | 833 to 1,246 | 1,324 to 1,912 |
-| one line, in random order | old | 103 to 105 | 602 to 1,113 | 745 to 1,215 | 1,252 to 1,912 |
-| | new | 111 | 772 to 1,149 | 2,434 to 4,578 | 3,248 to 6,137 |
+| first bids only | old | 101 | 1,330 to 1,984 | 61 to 82 | 619 to 1,074 |
+| | new | 107 to 108 | 1,855 to 2,318 | 82 to 123 | 546 to 929 |
+| half are changes | old | 104 to 105 | 1,019 to 2,002 | 2,443 to 4,468 | 3,473 to 6,406 |
+| | new | 108 to 110 | 2,874 to 4,618 | 185 to 246 | 983 to 2,485 |
+| the same, with tight funds | old | 104 to 105 | 1,357 to 2,309 | 3,853 to 6,802 | 4,941 to 8,572 |
+| | new | 108 to 110 | 2,430 to 4,789 | 1,081 to 1,601 | 1,823 to 2,994 |
+| one line, in random order | old | 103 | 774 to 1,464 | 861 to 1,492 | 1,471 to 2,350 |
+| | new | 100 | 743 to 1,427 | 3,163 to 5,841 | 4,015 to 7,526 |
 
-Lines cost 20 to 30 bytes an entry, of which 8 are its revision. A day with changes needs a quarter of the work after the close, because that work moved into the bidding. A day without any
-needs about 0.2 s more. The last day is one that only liars could make, and it is three times slower than it was. It is still no worse than the old tally's day with tight funds, so I left it.
+A day with changes needs about a quarter of the work after the close, because that work moved into the bidding, where filing takes twice as long. On a day without any, the difference after the close is within the noise.
+The last day takes an account that liars help, and is three times slower than it was. It is still no worse than the old tally's day with tight funds, so I left it.
+
+The bytes show two changes together. Lines alone cost 20 to 30 bytes an entry, of which 8 are its revision: the first three days took 130, 126 and 125 while the hash tables were kept at most half full. That brought a full shard close
+to its heap, so the tables now fill to seven eighths. With the emptier tables, at a load average of about 25, filing the second day took 2,799 to 3,576 ms.
 
 I first cleared a line's "out of order" bit whenever a new slot went on top. `BitSet.clear` scans down for the highest set bit, which a sender could have made a scan of the whole set for each entry. I saw that
 before measuring it. The bits are now only set, and the tops are picked out once.
