@@ -5,6 +5,7 @@ import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
+import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -34,6 +35,9 @@ final class Journal {
     private static final int HEAD = LENGTH_AT + 2 * Integer.BYTES;
     private static final Domain CHECKSUM = new Domain("trader-journal");
 
+    /** Every look asks for what is unread, and this tells without opening the file that there is nothing. */
+    private record State(long length, long modifiedMs) {}
+
     private final Path path;
     private final Queue<Fact> kept = new ConcurrentLinkedQueue<>();
     private final List<Fact> unwritten = new ArrayList<>();
@@ -42,6 +46,7 @@ final class Journal {
     private long end;
 
     private byte[] checksum = new byte[0];
+    private State lastRead = new State(0, 0);
     private volatile boolean damaged;
 
     Journal(Path path) {
@@ -59,9 +64,12 @@ final class Journal {
 
     /** What others have written since the last call. Of a file that has been replaced it gives everything. */
     synchronized List<Fact> unread() {
-        if (Files.notExists(path)) {
+        File attributes = path.toFile();
+        State now = new State(attributes.length(), attributes.lastModified());
+        if (now.length() == 0 || now.equals(lastRead)) {
             return List.of();
         }
+        lastRead = now;
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long length = file.length();
             if (length < end || !Arrays.equals(checksum, read(file, end - checksum.length, end))) {
