@@ -17,7 +17,7 @@ import java.util.Optional;
  * on disk before it is sent, and every method is safe to repeat, after a crash too. Thread-safe.
  */
 public final class Bids {
-    /** @param doubt present if no quorum could say that the bid has no later change */
+    /** Evidence of a bid. It has a doubt if no quorum could say that the bid has no later change. */
     public record Proof(Evidence evidence, Optional<String> doubt) {}
 
     private final OwnAuction auction;
@@ -50,7 +50,7 @@ public final class Bids {
         return send(new Request.Place(wishes), consent, progress);
     }
 
-    /** @param anyAmount allows amounts outside their lots' ranges, and no other slip */
+    /** Allows no slip but, with {@code anyAmount}, an amount outside its lot's range. */
     public Outcome place(List<Wish> wishes, boolean anyAmount, Progress progress) {
         return place(wishes, new Consent(anyAmount, false), progress);
     }

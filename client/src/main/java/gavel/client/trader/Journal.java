@@ -76,7 +76,7 @@ final class Journal {
                 end = 0;
                 checksum = new byte[0];
             }
-            return frames(ByteBuffer.wrap(read(file, end, length)));
+            return frames(read(file, end, length));
         } catch (IOException _) {
             damaged = true;
             return List.of();
@@ -155,10 +155,11 @@ final class Journal {
         return out.put(CHECKSUM.hashRaw(out.array(), 0, out.position()).bytes()).array();
     }
 
-    private List<Fact> frames(ByteBuffer in) {
+    private List<Fact> frames(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
         List<Fact> facts = new ArrayList<>();
         int read = 0;
-        for (int at = next(in, 0); at < in.limit(); at = next(in, read)) {
+        for (int at = next(bytes, 0); at < in.limit(); at = next(bytes, read)) {
             damaged |= !isCutShort(in, read, at);
             read = (int) claimedEnd(in, at);
             int version = in.getInt(at + Long.BYTES);
@@ -168,7 +169,7 @@ final class Journal {
             }
             ByteBuffer content = in.slice(at + HEAD, read - Digest.SIZE - at - HEAD);
             facts.addAll(Wire.decode(Fact.Batch.class, content).facts());
-            checksum = Arrays.copyOfRange(in.array(), read - Digest.SIZE, read);
+            checksum = Arrays.copyOfRange(bytes, read - Digest.SIZE, read);
         }
         damaged |= !isCutShort(in, read, in.limit());
         end += read;
@@ -176,11 +177,12 @@ final class Journal {
     }
 
     /** Where the next whole frame begins, or else the limit. */
-    private static int next(ByteBuffer in, int from) {
+    private static int next(byte[] bytes, int from) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
         for (int at = from; at + HEAD <= in.limit(); at++) {
             if (isHead(in, at) && claimedEnd(in, at) <= in.limit()) {
                 int sum = (int) claimedEnd(in, at) - Digest.SIZE;
-                if (CHECKSUM.hashRaw(in.array(), at, sum - at).equals(Digest.read(in.array(), sum))) {
+                if (CHECKSUM.hashRaw(bytes, at, sum - at).equals(Digest.read(bytes, sum))) {
                     return at;
                 }
             }

@@ -6,6 +6,7 @@ import gavel.client.Futures;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +22,11 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Progress progress) {
         readBackWithNewKeys();
-        if (trader.stores.look(this::lacksNothing)) {
+        boolean complete = trader.stores.look(this::lacksNothing);
+        // Early releases did not refill a cancelled listing, so a quorum can gain its entries later.
+        boolean mayGrow = auction.stage() == Stage.CANCELLED
+                && trader.stores.look(() -> store().words().isOld());
+        if (complete && !mayGrow) {
             return Optional.empty();
         }
         try {
@@ -32,7 +37,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
             }
             return Optional.empty();
         } catch (ClusterException e) {
-            return Optional.of(e);
+            return Optional.of(e).filter(_ -> !complete);
         }
     }
 
