@@ -34,7 +34,9 @@ class MarketTest extends Market {
         assertThat(json("account winnings").path("owed").asText()).isEqualTo("1250.32");
         assertThat(ok("account winnings --csv")).contains("lot,price,slot,auction,version");
         assertThat(json("account show").path("free").asText()).isEqualTo("8749.68");
-        assertThat(json("bid list").findValuesAsText("status")).containsExactly("won", "withdrawn", "withdrawn", "won");
+        JsonNode list = json("bid list");
+        assertThat(list.findValuesAsText("state")).containsExactly("revealed", "withdrawn", "replaced", "revealed");
+        assertThat(list.findValuesAsText("status")).containsExactly("won", "won");
         assertThat(ok("bid list --csv")).contains(",'=a,");
         assertThat(ok("auction rows north")).contains("withdrawn", "applied", "3 rows");
         assertThat(run("bid place north 200")).returns(Exit.FAILED.code(), Ran::exit);
