@@ -84,7 +84,8 @@ abstract class Changing extends Sending {
                     row.step().lot(),
                     row.step().line(),
                     switch (row.verdict()) {
-                        case DONE, PASSED_OVER -> OwnBid.State.WITHDRAWN;
+                        case DONE -> OwnBid.State.WITHDRAWN;
+                        case PASSED_OVER -> OwnBid.State.REPLACED;
                         case UNCONFIRMED, WAITING -> OwnBid.State.UNCONFIRMED;
                         case REFUSED, OVERRIDDEN, LEFT_OUT -> OwnBid.State.REFUSED;
                     });
@@ -94,7 +95,8 @@ abstract class Changing extends Sending {
     static String inPlaceOfABid(Outcome.Row row) {
         Plan.Step step = row.step();
         if (step.action() == Plan.Action.PASS_OVER) {
-            return "A newer bid on %s has taken that one's place, and is left as it is.".formatted(step.lot());
+            return "Nothing was withdrawn: that bid is gone, and %s. To withdraw that too, give %s --line %s."
+                    .formatted(successor(row).orElse("another has its line"), step.lot(), step.line());
         }
         return "No bid of yours shows on line %s of %s. %s"
                 .formatted(

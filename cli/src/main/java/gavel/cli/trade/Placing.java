@@ -41,6 +41,13 @@ abstract class Placing extends Sending {
                 : " " + outcome.repeats() + " had been given before, and none was placed twice.";
         String summary = "In " + outcome.auction().name() + ", " + BidRow.tally(outcome.bids()) + "." + repeats;
         printTable(outcome, table, new Sent(outcome), summary);
+        outcome.rows().stream()
+                .flatMap(row -> successor(row)
+                        .map(it -> "Passed over: "
+                                + BidRow.named(row.step().amount(), row.step().lot()) + ", since " + it)
+                        .stream())
+                .limit(MOST_SHOWN)
+                .forEach(this::remark);
     }
 
     @Command(
@@ -88,6 +95,9 @@ abstract class Placing extends Sending {
                 throw new Failure(
                         Exit.BAD_INPUT,
                         "nothing was placed: this bid was given before and then " + bid.describe()
+                                + successor(outcome.rows().getFirst())
+                                        .map(it -> ", and " + it)
+                                        .orElse("")
                                 + ". To place it afresh, give a new --reference");
             }
             printOne(bid);

@@ -29,7 +29,7 @@ import picocli.CommandLine.Mixin;
 
 /** A command that sends one request, and reports what came of it. */
 abstract class Sending extends TraderAction {
-    private static final int MOST_SHOWN = 20;
+    static final int MOST_SHOWN = 20;
 
     @Mixin
     private AuctionOption which;
@@ -120,10 +120,20 @@ abstract class Sending extends TraderAction {
 
     static boolean isAmiss(Outcome.Row row) {
         return switch (row.verdict()) {
-            case DONE, PASSED_OVER -> false;
+            case DONE -> false;
+            // A withdrawal that was passed over leaves a bid on its line.
+            case PASSED_OVER -> row.step().amount().isEmpty();
             case UNCONFIRMED, REFUSED, OVERRIDDEN, WAITING -> true;
             case LEFT_OUT -> row.step().whyLeftOut().isPresent();
         };
+    }
+
+    /** What has become of the bid that a row which was passed over once named. */
+    static Optional<String> successor(Outcome.Row row) {
+        return row.step()
+                .from()
+                .filter(bid -> row.verdict() == Verdict.PASSED_OVER && bid.state() != OwnBid.State.WITHDRAWN)
+                .map(bid -> "%s has taken its place".formatted(BidRow.named(bid.amount(), bid.lot())));
     }
 
     final void printOne(OwnBid bid) {
