@@ -268,7 +268,7 @@ test("a dead validator's board does not say what has happened since the close", 
 });
 
 test("the board tells replaced, withdrawn, revoked and suspended bids apart, and a price sealed again keeps its tie", async () => {
-  const auction = await beforeClose("lines", 25, async (name, close) => {
+  const auction = await beforeClose("lines", 30, async (name, close) => {
     const [robbed, barred] = [`robbed-${name}`, `barred-${name}`];
     await market.enrol([robbed, barred], "100000");
     const auction = await market.list(name, close, LOTS);

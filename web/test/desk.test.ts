@@ -60,6 +60,24 @@ before(async () => {
 afterEach(() => market.endTest());
 after(() => market.close());
 
+test("a choice that is made as soon as the page appears is kept", async () => {
+  const page = await openAt(first);
+  await page.addInitScript((auction) => {
+    const watch = new MutationObserver(() => {
+      const list = document.querySelector("select");
+      if (list) {
+        watch.disconnect();
+        list.value = auction;
+        list.dispatchEvent(new Event("change", { bubbles: true }));
+      }
+    });
+    watch.observe(document, { childList: true, subtree: true });
+  }, second);
+  await page.reload();
+  await see(page, "Your bids in");
+  assert.equal(await page.getByRole("combobox", { name: "Auction" }).inputValue(), second);
+});
+
 test("between two open auctions the desk asks, keeps the choice over a reload, and names it", async () => {
   const desk = await market.open(address);
   await see(desk, "More than one auction is open");

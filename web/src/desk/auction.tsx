@@ -1,5 +1,5 @@
 /** Which auction the page is about, and where it stands. */
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { date, span, toMs } from "../ui/format.ts";
 import { useClockMs, usePoll } from "../ui/hooks.ts";
 import { type Auction, auctionApi } from "./api.ts";
@@ -26,7 +26,8 @@ export function useChoice(auctions: Auction[], current: boolean): [Auction | und
   const open = auctions.filter(({ stage }) => stage === "open");
   const auction =
     auctions.find(({ id }) => id === chosen) ?? (open.length > 1 ? undefined : (open[0] ?? auctions.at(-1)));
-  useEffect(() => {
+  // A later effect would undo a choice that the trader has made meanwhile.
+  useLayoutEffect(() => {
     if (auction && current) {
       choose(auction.id);
     }

@@ -59,7 +59,7 @@ public final class ClusterClock {
         return Futures.map(freshOr(latest, cluster.overlap()), reading -> reading.estimateNs(Moment.now()));
     }
 
-    /** Says which validators' clocks were far from the others' at the last reading, if any were. Such a one gives no receipts. */
+    /** Says which validators' clocks were far from the others' at the last reading, if any were. They can hold up receipts. */
     public Optional<String> strays() {
         return latest.flatMap(reading -> reading.strays(Moment.now()));
     }
