@@ -3,7 +3,7 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Futures;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import java.nio.file.Path;

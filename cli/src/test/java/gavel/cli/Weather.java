@@ -1,8 +1,8 @@
 package gavel.cli;
 
 import gavel.client.Times;
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.Incoming;

@@ -1,14 +1,19 @@
 package gavel.core;
 
-import gavel.core.CloseTimes.Step;
+import gavel.core.bidding.Lanes;
 import gavel.core.close.Closing;
-import gavel.core.lane.Inheritance;
-import gavel.core.lane.Lanes;
+import gavel.core.host.CloseTimes.Step;
+import gavel.core.host.DeferredStep;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.message.BiddingMessage;
+import gavel.core.message.CloseMessage;
+import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
+import gavel.core.message.Memory;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
-import gavel.core.recovery.Memory;
 import gavel.core.tally.Results;
 import gavel.core.tally.Tallying;
 import gavel.crypto.tdh2.KeyShare;
@@ -63,6 +68,7 @@ final class AuctionRun {
                 this::open,
                 account -> shared.committedCents().applyAsLong(auction, account),
                 shared.heap().of(listed.id()),
+                shared.heap().rooms(),
                 advancing::request,
                 this::onCertified);
         this.closing = new Closing(self, listed.id(), listed.listing().closeNs(), lanes, proof -> {
@@ -148,9 +154,12 @@ final class AuctionRun {
         tallying.stop();
     }
 
-    void onMessage(int sender, LaneMessage message) {
+    void onMessage(int sender, BiddingMessage message) {
         if (lanes.affords(sender, message)) {
-            closing.onMessage(sender, message, lanes::onMessage);
+            switch (message) {
+                case LaneMessage it -> lanes.onMessage(sender, it);
+                case CloseMessage it -> closing.onMessage(sender, it);
+            }
         }
     }
 
@@ -170,7 +179,7 @@ final class AuctionRun {
 
     /** Takes the peers' memories of this auction as its own. */
     void inherit(Map<Integer, Memory.OfAuction> memories) {
-        Map<Integer, Inheritance.Memory> ofLanes = new TreeMap<>();
+        Map<Integer, LaneMemory> ofLanes = new TreeMap<>();
         memories.forEach((peer, memory) -> ofLanes.put(peer, memory.lanes()));
         lanes.inheritance().inherit(ofLanes);
         memories.values().forEach(memory -> memory.yourReport().ifPresent(closing::inheritSeal));

@@ -1,7 +1,8 @@
 package gavel.core;
 
-import gavel.core.lane.Limits;
-import gavel.core.lane.Rooms;
+import gavel.core.admission.Rooms;
+import gavel.core.host.Self;
+import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -34,7 +35,7 @@ final class HeapBudget {
     }
 
     int lotsThatFit() {
-        return Limits.lotsThatFit(self.host().heapBytes(), entriesTaken());
+        return ShardLimits.lotsThatFit(self.host().heapBytes(), entriesTaken());
     }
 
     /** By the auctions that are not settled. */
@@ -47,8 +48,8 @@ final class HeapBudget {
 
     /** A small heap holds no more than its limit and its slack, whatever its peers have certified. */
     long takenBytes() {
-        return Limits.heapBytesOf(
-                Math.min(limit() - left(), limit() + Limits.slackIn(self.host().heapBytes())));
+        return ShardLimits.heapBytesOf(Math.min(
+                limit() - left(), limit() + ShardLimits.slackIn(self.host().heapBytes())));
     }
 
     private int leftByBatches() {
@@ -57,12 +58,16 @@ final class HeapBudget {
     }
 
     private int limit() {
-        return Limits.entriesIn(self.host().heapBytes());
+        return ShardLimits.entriesIn(self.host().heapBytes());
     }
 
     /** Whether peers with larger heaps have taken more than this one can, so that no bid can count on its vote. */
     boolean isOutgrown() {
         return isSmall() && left() < 0;
+    }
+
+    Rooms rooms() {
+        return rooms;
     }
 
     SharedHeap of(Digest auction) {
@@ -79,7 +84,7 @@ final class HeapBudget {
 
             @Override
             public boolean isExhausted() {
-                int least = -Limits.slackIn(self.host().heapBytes());
+                int least = -ShardLimits.slackIn(self.host().heapBytes());
                 // A quorum of larger heaps may list more lots than fit, and those must not stop the settlement that
                 // would make some.
                 return isSmall() && left() < least && (leftByBatches() < least || !isNeededToOpen(auction));
@@ -90,12 +95,9 @@ final class HeapBudget {
                 int elsewhere = IntStream.rangeClosed(1, self.cluster().size())
                         .map(this::takenElsewhere)
                         .sum();
-                return isSmall() ? limit() + Limits.slackIn(self.host().heapBytes()) - elsewhere : Integer.MAX_VALUE;
-            }
-
-            @Override
-            public Rooms rooms() {
-                return rooms;
+                return isSmall()
+                        ? limit() + ShardLimits.slackIn(self.host().heapBytes()) - elsewhere
+                        : Integer.MAX_VALUE;
             }
         };
     }
@@ -108,7 +110,7 @@ final class HeapBudget {
                 .filter(closeNs -> closeNs <= run.auction().listing().closeNs())
                 .summaryStatistics();
         return notLater.getMin() == run.auction().listing().closeNs()
-                ? Limits.preparedChunksIn(self.host().heapBytes()) / (int) notLater.getCount()
+                ? ShardLimits.preparedChunksIn(self.host().heapBytes()) / (int) notLater.getCount()
                 : 0;
     }
 
@@ -130,14 +132,14 @@ final class HeapBudget {
 
     /** No heap holds more than a full one, so one of those must go on whatever liars have got certified. */
     private boolean isSmall() {
-        return limit() < Limits.ENTRIES_PER_SHARD;
+        return limit() < ShardLimits.ENTRIES_PER_SHARD;
     }
 
     private int lotsWeight() {
-        int lots = -Limits.freeLotsIn(self.host().heapBytes());
+        int lots = -ShardLimits.freeLotsIn(self.host().heapBytes());
         for (AuctionRun run : runs) {
             lots += run.auction().listing().lots().size();
         }
-        return Limits.ENTRIES_PER_LOT * Math.max(0, lots);
+        return ShardLimits.ENTRIES_PER_LOT * Math.max(0, lots);
     }
 }

@@ -1,8 +1,10 @@
 package gavel.core;
 
-import gavel.core.lane.Request;
-import gavel.core.lane.Sender;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
 import gavel.core.log.ControlLog;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Sender;
 import gavel.core.tally.Results;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
@@ -46,7 +48,7 @@ final class Intake {
         Optional<Reason> obstacle = obstacle(auction, entries.count());
         AuctionRun run = runs.get(auction);
         if (obstacle.isPresent()) {
-            confirm.accept(Answers.all(entries.count(), Request.refusal(obstacle.get())));
+            confirm.accept(Answers.all(entries.count(), ClientRequest.refusal(obstacle.get())));
         } else if (run != null) {
             run.lanes().submit(entries, sender, confirm);
         } else {
@@ -62,7 +64,8 @@ final class Intake {
         } else {
             // The listing may be on its way.
             Optional<Reason> sure = obstacle.filter(reason -> reason != Reason.UNKNOWN_AUCTION);
-            reply.accept(Answers.all(slots.size(), sure.map(Request::refusal).orElse(PENDING)));
+            reply.accept(
+                    Answers.all(slots.size(), sure.map(ClientRequest::refusal).orElse(PENDING)));
         }
     }
 
@@ -88,7 +91,7 @@ final class Intake {
     /** An entry is too late only if the revealed set lacks it. For one that is there, the row now serves as the receipt. */
     private void searchRows(Digest auction, Entries entries, Consumer<Answers> reply) {
         if (searches >= MOST_SEARCHES) {
-            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
             return;
         }
         searches++;
@@ -115,6 +118,6 @@ final class Intake {
                 .account(entries.key(index))
                 .filter(account -> self.cluster().shardOf(account.name()) != self.shard())
                 .isPresent();
-        return Request.refusal(elsewhere ? Reason.WRONG_SHARD : Reason.CLOSED);
+        return ClientRequest.refusal(elsewhere ? Reason.WRONG_SHARD : Reason.CLOSED);
     }
 }

@@ -1,9 +1,10 @@
 package gavel.core;
 
-import gavel.core.lane.Request;
-import gavel.core.lane.Sender;
+import gavel.core.host.Self;
 import gavel.core.log.ControlLog;
 import gavel.core.log.Freshness;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Sender;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -143,7 +144,7 @@ final class Refusals {
                 && before.equals(grounds(auction, entry, inDoubt(refusal).orElseThrow()))) {
             return refusal;
         }
-        return Request.refusal(self.liveness().hasQuorum() ? Reason.BUSY : Reason.NO_QUORUM);
+        return ClientRequest.refusal(self.liveness().hasQuorum() ? Reason.BUSY : Reason.NO_QUORUM);
     }
 
     /** Empty unless the reason holds now, as far as this process knows. */

@@ -1,13 +1,18 @@
 package gavel.core;
 
-import gavel.core.lane.BatchServer;
+import gavel.core.host.Host;
+import gavel.core.host.Liveness;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
 import gavel.core.lane.Held;
-import gavel.core.lane.Sender;
 import gavel.core.log.ControlLog;
-import gavel.core.log.LogMemory;
+import gavel.core.message.BiddingMessage;
 import gavel.core.message.HoldingsMessage;
 import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
+import gavel.core.message.Memory;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
@@ -17,11 +22,12 @@ import gavel.core.message.SlotsMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
 import gavel.core.opening.Shares;
+import gavel.core.receipt.Sender;
 import gavel.core.recovery.HeldInquiry;
-import gavel.core.recovery.Memory;
 import gavel.core.recovery.Recovery;
 import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.Refill;
+import gavel.core.repair.BatchServer;
 import gavel.core.tally.OtherShards;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
@@ -204,14 +210,14 @@ public final class Validator {
             case LaneMessage.Batches it when neighbour && isCopying(it.auction()) -> cancelled.onBatches(sender, it);
             case LaneMessage.Batches it
             when neighbour && !runs.containsKey(it.auction()) -> refill.onBatches(sender, it);
-            case LaneMessage it
+            case BiddingMessage it
             when neighbour && self.active() -> run(it.auction()).ifPresent(run -> run.onMessage(sender, it));
             case Message.Heartbeat _,
                     Message.Echo _,
                     RecoveryMessage _,
                     RefillMessage _,
                     HoldingsMessage _,
-                    LaneMessage _ -> {}
+                    BiddingMessage _ -> {}
         }
     }
 

@@ -2,8 +2,11 @@ package gavel.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.host.Liveness;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.log.ControlLog;
-import gavel.core.log.LogMemory;
+import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

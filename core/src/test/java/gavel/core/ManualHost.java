@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import java.time.Duration;
 import java.util.ArrayList;

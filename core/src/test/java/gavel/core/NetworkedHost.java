@@ -1,5 +1,7 @@
 package gavel.core;
 
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.Message;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.host.Host;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;

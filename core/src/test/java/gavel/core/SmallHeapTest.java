@@ -2,12 +2,13 @@ package gavel.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.host.Peer;
 import gavel.core.lane.Held;
-import gavel.core.lane.Limits;
-import gavel.core.lane.Sender;
+import gavel.core.lane.ShardLimits;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
+import gavel.core.receipt.Sender;
 import gavel.core.refill.Refill;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -41,8 +42,8 @@ class SmallHeapTest {
     private static final TestCluster KEYS = TestCluster.of(4, 3, 1);
     private static final int SMALL = 4;
     private static final long HEAP_BYTES = 450_000;
-    private static final int LIMIT = Limits.entriesIn(HEAP_BYTES);
-    private static final int AT_A_PINCH = LIMIT + Limits.slackIn(HEAP_BYTES);
+    private static final int LIMIT = ShardLimits.entriesIn(HEAP_BYTES);
+    private static final int AT_A_PINCH = LIMIT + ShardLimits.slackIn(HEAP_BYTES);
     private static final int BIDS_IN_A_BATCH = 10;
     private static final Outcome NO_ROOM = new Outcome.Refused(Refusal.NO_ROOM, "");
 
@@ -242,7 +243,7 @@ class SmallHeapTest {
         shrinkAllHeaps();
         order(new Instruction.Cancel(first, "postponed"));
         order(new Instruction.Cancel(second, "postponed"));
-        int most = LIMIT / 8 + Limits.freeLotsIn(HEAP_BYTES);
+        int most = LIMIT / 8 + ShardLimits.freeLotsIn(HEAP_BYTES);
 
         auctions.clear();
         assertThat(offer(1, most + 1)).isEqualTo(NO_ROOM);
@@ -292,7 +293,7 @@ class SmallHeapTest {
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();
         assertThat(offer(1, LIMIT / 20)).isEqualTo(NO_ROOM);
-        assertThat(offer(1, Limits.freeLotsIn(HEAP_BYTES) - 1)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(1, ShardLimits.freeLotsIn(HEAP_BYTES) - 1)).isInstanceOf(Outcome.Listed.class);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package gavel.core;
 
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;

@@ -1,5 +1,7 @@
 package gavel.core;
 
+import gavel.core.host.Host;
+import gavel.core.host.Store;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;

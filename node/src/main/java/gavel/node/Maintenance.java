@@ -1,6 +1,6 @@
 package gavel.node;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.log.LogArchive;
 import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.HoleSearch;

@@ -1,9 +1,9 @@
 package gavel.node;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Store;
 import gavel.core.Validator;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Store;
 import gavel.core.message.Message;
 import gavel.core.recovery.Recovery;
 import gavel.crypto.group.Group;

@@ -1,6 +1,6 @@
 package gavel.node;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.DurableFiles;

@@ -1,6 +1,6 @@
 package gavel.node;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.node.keys.Certificates;

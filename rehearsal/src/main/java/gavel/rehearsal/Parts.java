@@ -1,7 +1,7 @@
 package gavel.rehearsal;
 
 import gavel.client.Times;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.rehearsal.check.Findings;

@@ -1,7 +1,7 @@
 package gavel.rehearsal;
 
-import gavel.core.Peer;
-import gavel.core.lane.Limits;
+import gavel.core.host.Peer;
+import gavel.core.lane.ShardLimits;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster.Endpoint;
 import gavel.rehearsal.cluster.ClusterFolder;
@@ -112,7 +112,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
 
     /** About how many entries the validators must hold: the day's bids, and what the greedy and the liars get in. */
     long entries() {
-        long room = (long) Limits.ENTRIES_PER_SHARD * cluster().roster().shards();
+        long room = (long) ShardLimits.ENTRIES_PER_SHARD * cluster().roster().shards();
         int validators = workload.day().validators();
         long greedy =
                 workload.accounts().stream().mapToLong(AccountRow::greedyBids).sum();

@@ -1,7 +1,7 @@
 package gavel.cli.exchange;
 
 import gavel.client.Client;
-import gavel.core.lane.Limits;
+import gavel.core.lane.ShardLimits;
 import gavel.node.watch.Capacity;
 import gavel.node.watch.Probe;
 import gavel.protocol.api.AuctionInfo;
@@ -34,8 +34,8 @@ final class AddedLots {
 
     /** The same, if the smallest heap has room for so many entries. */
     static Optional<String> objection(int entries, boolean isAlone, int lotsBefore, int lots) {
-        int most =
-                Math.max(lotsBefore + Limits.freeLotsBeside(entries), isAlone ? entries / Limits.ENTRIES_PER_LOT : 0);
+        int most = Math.max(
+                lotsBefore + ShardLimits.freeLotsBeside(entries), isAlone ? entries / ShardLimits.ENTRIES_PER_LOT : 0);
         return lots <= most
                 ? Optional.empty()
                 : Optional.of(

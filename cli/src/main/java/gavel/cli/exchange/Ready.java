@@ -8,8 +8,8 @@ import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.client.sheet.Report;
-import gavel.core.Peer;
-import gavel.core.lane.Limits;
+import gavel.core.host.Peer;
+import gavel.core.lane.ShardLimits;
 import gavel.node.watch.Capacity;
 import gavel.node.watch.Health;
 import gavel.node.watch.Probe;
@@ -93,7 +93,7 @@ final class Ready extends ClusterAction {
                 .column("cores", process -> process.capacity().map(Capacity::cores));
         table.print(
                 this,
-                new Shown(ready, cluster.quorum(), Limits.ENTRIES_PER_SHARD, largeEnough, processes),
+                new Shown(ready, cluster.quorum(), ShardLimits.ENTRIES_PER_SHARD, largeEnough, processes),
                 report,
                 processes,
                 "%d of %d validators are ready, and %d are needed: %s. A shard takes %,d entries, and %d have the memory and cores for that.%s"
@@ -104,7 +104,7 @@ final class Ready extends ClusterAction {
                                 spare >= 0
                                         ? toSpare(cluster.quorum(), processes) + " to spare"
                                         : shortfall(cluster.quorum(), processes),
-                                Limits.ENTRIES_PER_SHARD,
+                                ShardLimits.ENTRIES_PER_SHARD,
                                 largeEnough,
                                 lowerLimit(cluster.quorum(), processes)));
         // Fewer than a quorum may have missed the handover.
@@ -167,7 +167,7 @@ final class Ready extends ClusterAction {
                                         .isPresent())
                         >= quorum)
                 .max(Integer::compare)
-                .filter(entries -> entries < Limits.ENTRIES_PER_SHARD)
+                .filter(entries -> entries < ShardLimits.ENTRIES_PER_SHARD)
                 .map(" With the heaps that they have, it takes only %,d."::formatted)
                 .orElse("");
     }

@@ -3,7 +3,7 @@ package gavel.cli.rehearsal;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.cli.Gavel;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.watch.Probe;
 import gavel.node.web.Board;
 import gavel.protocol.Cluster;

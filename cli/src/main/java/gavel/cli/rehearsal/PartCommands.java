@@ -2,7 +2,7 @@ package gavel.cli.rehearsal;
 
 import gavel.cli.Action;
 import gavel.cli.Exit;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.Roster.Endpoint;
 import gavel.rehearsal.LocalRehearsal;
 import gavel.rehearsal.Parts;

@@ -1,6 +1,6 @@
 package gavel.cli.rehearsal;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.watch.Health;
 import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;

@@ -2,7 +2,7 @@ package gavel.cli.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.lane.Limits;
+import gavel.core.lane.ShardLimits;
 import gavel.protocol.Listing;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +11,7 @@ class AddedLotsTest {
 
     @Test
     void withFullHeapsAPostponementMayHaveAnyLots() {
-        assertThat(AddedLots.objection(Limits.ENTRIES_PER_SHARD, false, 1, Listing.MAX_LOTS))
+        assertThat(AddedLots.objection(ShardLimits.ENTRIES_PER_SHARD, false, 1, Listing.MAX_LOTS))
                 .isEmpty();
     }
 

@@ -2,7 +2,7 @@ package gavel.cli.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.lane.Limits;
+import gavel.core.lane.ShardLimits;
 import gavel.node.watch.Capacity;
 import gavel.node.watch.Health;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadyTest {
     private static final int QUORUM = 3;
-    private static final int FULL = Limits.ENTRIES_PER_SHARD;
+    private static final int FULL = ShardLimits.ENTRIES_PER_SHARD;
 
     @Test
     void validatorsThatAreShortOfMemoryMayStillOpenAnAuction() {

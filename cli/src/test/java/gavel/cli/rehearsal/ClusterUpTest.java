@@ -4,8 +4,8 @@ import static gavel.cli.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Times;
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.node.net.SocketWatcher;
 import gavel.node.watch.Health;

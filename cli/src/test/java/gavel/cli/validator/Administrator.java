@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Gavel;
 import gavel.client.Futures;
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Store;
-import gavel.core.message.LaneMessage;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Store;
+import gavel.core.message.BiddingMessage;
 import gavel.core.message.Message;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
@@ -147,7 +147,7 @@ final class Administrator implements AutoCloseable {
 
     /** From now on this process hears nothing about lanes, though it still sends its own and answers reads. */
     void deafen(String config) {
-        deafen(config, (_, message) -> message instanceof LaneMessage);
+        deafen(config, (_, message) -> message instanceof BiddingMessage);
     }
 
     void deafen(String config, BiPredicate<Peer, Message> to) {

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Gavel;
-import gavel.core.Table;
+import gavel.core.host.Table;
 import gavel.node.Maintenance;
 import gavel.node.NodeConfig;
 import gavel.node.store.Database;

@@ -3,7 +3,7 @@ package gavel.cli.validator;
 import static gavel.cli.validator.ReleasesTest.CONFIGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Table;
+import gavel.core.host.Table;
 import gavel.node.Maintenance;
 import gavel.node.NodeConfig;
 import gavel.node.store.Database;

@@ -1,10 +1,10 @@
 package gavel.core.close;
 
-import gavel.core.Self;
-import gavel.core.Table;
-import gavel.core.lane.Lanes;
-import gavel.core.lane.Limits;
-import gavel.core.message.LaneMessage;
+import gavel.core.bidding.Lanes;
+import gavel.core.host.Self;
+import gavel.core.host.Table;
+import gavel.core.lane.ShardLimits;
+import gavel.core.message.CloseMessage;
 import gavel.protocol.api.Reason;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,24 +112,22 @@ public final class Closing {
         }
     }
 
-    /** Takes a message of the close, and passes on any other. */
-    public void onMessage(int sender, LaneMessage message, BiConsumer<Integer, LaneMessage> others) {
+    public void onMessage(int sender, CloseMessage message) {
         switch (message) {
-            case LaneMessage.Sealed it -> onSealed(sender, it.report());
-            case LaneMessage.ProposeCut it -> onProposal(sender, it);
-            case LaneMessage.AttestCut it -> onAttested(sender, it);
-            case LaneMessage.Attested it -> onProof(it.proof());
-            case LaneMessage.AskBacks it when !finished -> cutMaker.onAskBacks(sender, it.statements());
-            case LaneMessage.Backs it when !finished -> cutMaker.onBacks(sender, it);
-            case LaneMessage.AskBacks _, LaneMessage.Backs _ -> {}
-            default -> others.accept(sender, message);
+            case CloseMessage.Sealed it -> onSealed(sender, it.report());
+            case CloseMessage.ProposeCut it -> onProposal(sender, it);
+            case CloseMessage.AttestCut it -> onAttested(sender, it);
+            case CloseMessage.Attested it -> onProof(it.proof());
+            case CloseMessage.AskBacks it when !finished -> cutMaker.onAskBacks(sender, it.statements());
+            case CloseMessage.Backs it when !finished -> cutMaker.onBacks(sender, it);
+            case CloseMessage.AskBacks _, CloseMessage.Backs _ -> {}
         }
     }
 
     public void onSealed(int sender, Report report) {
         if (!finished
                 && report.claims().points().size()
-                        <= Limits.pointsInAReport(self.cluster().size())
+                        <= ShardLimits.pointsInAReport(self.cluster().size())
                 && isSignedBy(sender, report)) {
             if (seals.putIfAbsent(sender, report) == null) {
                 SEALS.put(self.store(), report, auction, sender);
@@ -140,14 +137,14 @@ public final class Closing {
     }
 
     /** An honest cut has its maker's tips and the reports' points. */
-    public void onProposal(int sender, LaneMessage.ProposeCut proposed) {
+    public void onProposal(int sender, CloseMessage.ProposeCut proposed) {
         int validators = self.cluster().size();
-        if (!finished && proposed.cut().points().size() <= (validators + 1) * Limits.pointsInAReport(validators)) {
+        if (!finished && proposed.cut().points().size() <= (validators + 1) * ShardLimits.pointsInAReport(validators)) {
             cutMaker.onProposal(sender, proposed);
         }
     }
 
-    public void onAttested(int sender, LaneMessage.AttestCut attested) {
+    public void onAttested(int sender, CloseMessage.AttestCut attested) {
         if (!finished) {
             cutMaker.onAttested(sender, attested);
         }
@@ -202,7 +199,7 @@ public final class Closing {
     private void report(Cut claims) {
         reportedNs = self.host().monotonicNs();
         Report report = new Report(claims, self.vote(Report.statement(auction, claims)));
-        self.store().afterSync(() -> self.broadcast(new LaneMessage.Sealed(auction, report)));
+        self.store().afterSync(() -> self.broadcast(new CloseMessage.Sealed(auction, report)));
     }
 
     private void seal() {

@@ -1,8 +1,8 @@
 package gavel.core.close;
 
-import gavel.core.Self;
-import gavel.core.lane.Tips;
-import gavel.core.message.LaneMessage;
+import gavel.core.host.Self;
+import gavel.core.message.CloseMessage;
+import gavel.core.repair.Tips;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
 import gavel.protocol.close.Report;
@@ -34,7 +34,7 @@ final class CutMaker {
     private static final int POINTS_PER_RETRY = 1024;
 
     /** A cut of this process. */
-    private record Proposal(Cut cut, List<LaneMessage.Backed> backed, Ballot ballot) {}
+    private record Proposal(Cut cut, List<CloseMessage.Backed> backed, Ballot ballot) {}
 
     /** A peer's cut, which this process has yet to attest. */
     private static final class Unattested {
@@ -101,11 +101,11 @@ final class CutMaker {
                 .forEach(word -> self.send(sender, word));
     }
 
-    void onBacks(int sender, LaneMessage.Backs word) {
+    void onBacks(int sender, CloseMessage.Backs word) {
         reports.values().forEach(reported -> reported.onWord(sender, word));
     }
 
-    void onProposal(int sender, LaneMessage.ProposeCut proposed) {
+    void onProposal(int sender, CloseMessage.ProposeCut proposed) {
         if (!tips.areEndorsed(sender, proposed.backed())) {
             return;
         }
@@ -116,19 +116,19 @@ final class CutMaker {
         Stream<Cut> own = Stream.ofNullable(reports.get(sender))
                 .filter(reported -> reported.backing().isWhole())
                 .map(reported -> reported.report().claims());
-        backing.accept(Stream.concat(own, proposed.backed().stream().map(LaneMessage.Backed::points))
+        backing.accept(Stream.concat(own, proposed.backed().stream().map(CloseMessage.Backed::points))
                 .toList());
         unattested.put(sender, new Unattested(cut, backing));
         advance();
     }
 
-    void onAttested(int sender, LaneMessage.AttestCut attested) {
+    void onAttested(int sender, CloseMessage.AttestCut attested) {
         Proposal proposal = proposals.get(attested.statement());
         if (proposal != null && !submitted) {
             proposal.ballot().add(sender, attested.vote()).ifPresent(certificate -> {
                 CutProof proof = new CutProof(auction, self.shard(), proposal.cut(), certificate);
                 take(proof);
-                self.broadcast(new LaneMessage.Attested(proof));
+                self.broadcast(new CloseMessage.Attested(proof));
             });
         }
     }
@@ -182,7 +182,7 @@ final class CutMaker {
                     .map(Reported::statement)
                     .toList();
             if (!statements.isEmpty()) {
-                self.send(validator, new LaneMessage.AskBacks(auction, statements));
+                self.send(validator, new CloseMessage.AskBacks(auction, statements));
             }
         }
     }
@@ -210,7 +210,7 @@ final class CutMaker {
         }
         Cut cut = tips.cutCovering(backed.stream().map(Reported::backing).toList());
         Digest statement = CutProof.statement(auction, cut);
-        List<LaneMessage.Backed> endorsed = backed.stream()
+        List<CloseMessage.Backed> endorsed = backed.stream()
                 .flatMap(reported -> reported.endorsed().stream())
                 .toList();
         proposals.putLast(statement, new Proposal(cut, endorsed, new Ballot(self.cluster(), self.shard(), statement)));
@@ -225,7 +225,7 @@ final class CutMaker {
     }
 
     private void propose() {
-        self.broadcast(new LaneMessage.ProposeCut(
+        self.broadcast(new CloseMessage.ProposeCut(
                 auction, latestCut(), proposals.lastEntry().getValue().backed()));
     }
 
@@ -236,7 +236,7 @@ final class CutMaker {
         }
         if (tips.endsOnCertifiedBatches(waiting.cut)) {
             Digest statement = CutProof.statement(auction, waiting.cut);
-            self.send(proposer, new LaneMessage.AttestCut(auction, statement, self.vote(statement)));
+            self.send(proposer, new CloseMessage.AttestCut(auction, statement, self.vote(statement)));
         }
         return true;
     }

@@ -1,8 +1,8 @@
 package gavel.core.close;
 
-import gavel.core.Self;
-import gavel.core.lane.Tips;
-import gavel.core.message.LaneMessage;
+import gavel.core.host.Self;
+import gavel.core.message.CloseMessage;
+import gavel.core.repair.Tips;
 import gavel.crypto.sign.Signature;
 import gavel.protocol.close.Report;
 import gavel.protocol.opening.Endorsement;
@@ -55,10 +55,10 @@ final class Reported {
     }
 
     /** What goes with a cut that covers it. */
-    Optional<LaneMessage.Backed> endorsed() {
+    Optional<CloseMessage.Backed> endorsed() {
         return backing.keepsCertificates()
                 ? Optional.empty()
-                : Optional.of(new LaneMessage.Backed(report.claims(), endorsements));
+                : Optional.of(new CloseMessage.Backed(report.claims(), endorsements));
     }
 
     boolean awaitsWordOf(int validator) {
@@ -67,21 +67,21 @@ final class Reported {
 
     Digest statement() {
         if (statement == null) {
-            statement = LaneMessage.Backed.statement(self.cluster(), self.shard(), auction, report.claims());
+            statement = CloseMessage.Backed.statement(self.cluster(), self.shard(), auction, report.claims());
         }
         return statement;
     }
 
     /** This process's word, once it has found every certificate. */
-    Optional<LaneMessage.Backs> word() {
+    Optional<CloseMessage.Backs> word() {
         if (own == null && backing.isWhole()) {
             own = self.identity().sign(statement());
         }
-        return Optional.ofNullable(own).map(signature -> new LaneMessage.Backs(auction, statement(), signature));
+        return Optional.ofNullable(own).map(signature -> new CloseMessage.Backs(auction, statement(), signature));
     }
 
     /** Each validator has one try. */
-    void onWord(int sender, LaneMessage.Backs word) {
+    void onWord(int sender, CloseMessage.Backs word) {
         if (awaitsWordOf(sender) && word.statement().equals(statement())) {
             answered.set(sender);
             if (new Checks(self.cluster())

@@ -1,8 +1,9 @@
 package gavel.core.fetch;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.Congestion;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,14 +103,6 @@ public final class Fetcher<K> {
         this.waitNs = leastWaitNs;
         this.sources = sources;
         this.question = question;
-    }
-
-    /** The other processes of this shard, from the next one on, so that processes do not all ask the same peer. */
-    public static List<Peer> others(Self self) {
-        List<Peer> shard = self.shardPeers();
-        List<Peer> others = new ArrayList<>(shard.subList(self.validator(), shard.size()));
-        others.addAll(shard.subList(0, self.validator() - 1));
-        return others;
     }
 
     /** Asks the sources in turn until it comes or is dropped. Repeating the call is cheap. */

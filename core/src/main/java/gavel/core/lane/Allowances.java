@@ -1,14 +1,17 @@
 package gavel.core.lane;
 
-import gavel.core.Host;
-import gavel.core.Self;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.host.SignatureAllowance;
+import gavel.core.message.BiddingMessage;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.close.Cut;
 import java.time.Duration;
 import java.util.Arrays;
 
 /** How much of this process's attention each peer has left in one auction in the current second. */
-final class Allowances {
+public final class Allowances {
     private static final long WINDOW_NS = Duration.ofSeconds(1).toNanos();
 
     private final Host host;
@@ -16,7 +19,7 @@ final class Allowances {
     private final int[] spent;
     private long windowStartNs;
 
-    Allowances(Self self) {
+    public Allowances(Self self) {
         this.host = self.host();
         this.signatures = self.signatures();
         this.spent = new int[self.cluster().size() + 1];
@@ -24,25 +27,25 @@ final class Allowances {
     }
 
     /** What a message takes to look at, in entries. */
-    private static int cost(LaneMessage message) {
+    private static int cost(BiddingMessage message) {
         return switch (message) {
             case LaneMessage.Tick tick ->
                 tick.batch().map(batch -> batch.entries().count()).orElse(0)
-                        + tick.votes().size() * Limits.MESSAGE_COST / 2
+                        + tick.votes().size() * ShardLimits.MESSAGE_COST / 2
                         + tick.acks().map(acks -> acks.count()).orElse(0);
-            case LaneMessage.AskVotes ask -> ask.batches().size() * Limits.SIGNATURE_COST;
-            case LaneMessage.AskAcks ask -> ask.batches().size() * Limits.SIGNATURE_COST;
+            case LaneMessage.AskVotes ask -> ask.batches().size() * ShardLimits.SIGNATURE_COST;
+            case LaneMessage.AskAcks ask -> ask.batches().size() * ShardLimits.SIGNATURE_COST;
             case LaneMessage.AskCertificates ask -> ask.batches().size();
             case LaneMessage.Have have -> have.heights().size();
             case LaneMessage.TipsAre tips -> tips.heights().size();
             case LaneMessage.Vouch vouch -> vouch.heights().size();
-            case LaneMessage.Certified certified -> certified.bundle().signatures() * Limits.SIGNATURE_COST;
-            case LaneMessage.Sealed sealed -> cost(sealed.report().claims());
-            case LaneMessage.ProposeCut proposed -> Cut.MAX_LANES + proposed.points();
-            case LaneMessage.AskBacks ask -> ask.statements().size() * Limits.MESSAGE_COST;
-            case LaneMessage.Backs _ -> Limits.SIGNATURE_COST;
-            case LaneMessage.Attested attested -> cost(attested.proof().cut());
-            case LaneMessage.AskTips _, LaneMessage.Fetch _, LaneMessage.Batches _, LaneMessage.AttestCut _ -> 0;
+            case LaneMessage.Certified certified -> certified.bundle().signatures() * ShardLimits.SIGNATURE_COST;
+            case CloseMessage.Sealed sealed -> cost(sealed.report().claims());
+            case CloseMessage.ProposeCut proposed -> Cut.MAX_LANES + proposed.points();
+            case CloseMessage.AskBacks ask -> ask.statements().size() * ShardLimits.MESSAGE_COST;
+            case CloseMessage.Backs _ -> ShardLimits.SIGNATURE_COST;
+            case CloseMessage.Attested attested -> cost(attested.proof().cut());
+            case LaneMessage.AskTips _, LaneMessage.Fetch _, LaneMessage.Batches _, CloseMessage.AttestCut _ -> 0;
         };
     }
 
@@ -52,13 +55,13 @@ final class Allowances {
     }
 
     /** Charges for a message, or says that it should be dropped. */
-    boolean spend(int validator, LaneMessage message) {
+    public boolean spend(int validator, BiddingMessage message) {
         long nowNs = host.monotonicNs();
         return signatures.spend(validator, message, nowNs) && spend(validator, cost(message), nowNs);
     }
 
     /** The same for work that counts as this many entries. */
-    boolean spend(int validator, int entries) {
+    public boolean spend(int validator, int entries) {
         return spend(validator, entries, host.monotonicNs());
     }
 
@@ -67,16 +70,16 @@ final class Allowances {
             windowStartNs = host.monotonicNs();
             Arrays.fill(spent, 0);
         }
-        if (spent[validator] >= Limits.ENTRIES_PER_SECOND || entries > Limits.ENTRIES_PER_SECOND) {
+        if (spent[validator] >= ShardLimits.ENTRIES_PER_SECOND || entries > ShardLimits.ENTRIES_PER_SECOND) {
             return false;
         }
-        spent[validator] += entries + Limits.MESSAGE_COST;
+        spent[validator] += entries + ShardLimits.MESSAGE_COST;
         return true;
     }
 
     /** For a peer that sent something which no honest one would. */
-    void exhaust(int validator) {
-        spent[validator] = Limits.ENTRIES_PER_SECOND;
+    public void exhaust(int validator) {
+        spent[validator] = ShardLimits.ENTRIES_PER_SECOND;
         signatures.forged(validator, host.monotonicNs());
     }
 }

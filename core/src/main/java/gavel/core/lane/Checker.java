@@ -1,9 +1,9 @@
 package gavel.core.lane;
 
-import gavel.core.Host;
-import gavel.core.Mark;
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Host;
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Checks the signatures in each batch that has become firm, unless {@link Vouchers} cover it. It works behind the votes,
  * and across lanes to fill its jobs.
  */
-final class Checker implements FirmLanes {
+public final class Checker implements FirmLanes {
 
     /** Computing an entry's slot costs about so many times less than checking its signature. */
     private static final int VOUCHED_PER_CHECKED = 8;
@@ -76,7 +76,7 @@ final class Checker implements FirmLanes {
     private int jobs;
 
     /** @param awaited whether bidding has ended, so that results wait on this work */
-    Checker(
+    public Checker(
             Self self,
             Replica replica,
             Vouchers vouchers,
@@ -91,7 +91,7 @@ final class Checker implements FirmLanes {
         this.onChange = onChange;
     }
 
-    void tick() {
+    public void tick() {
         long behind = replica.lanes().stream()
                 .mapToLong(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
                 .sum();
@@ -102,7 +102,7 @@ final class Checker implements FirmLanes {
     }
 
     /** Every firm batch with an earlier stamp has been checked. */
-    long checkedUpToNs() {
+    public long checkedUpToNs() {
         return replica.lanes().stream()
                 .flatMap(lane -> lane.firm(firm(lane.id()).size() + 1).stream())
                 .mapToLong(StampedBatch::stampNs)
@@ -111,7 +111,7 @@ final class Checker implements FirmLanes {
     }
 
     /** Starts jobs for whatever is firm and unchecked. */
-    void advance() {
+    public void advance() {
         restampWholeLanes();
         while (jobs
                 < (self.isStrained() && !awaited.getAsBoolean()

@@ -16,16 +16,16 @@ public record Held(BatchId id, BatchHeader header, Entries entries) {
         return new Held(id, header, Entries.NONE);
     }
 
-    LaneId lane() {
+    public LaneId lane() {
         return id.lane();
     }
 
-    int number() {
+    public int number() {
         return id.number();
     }
 
     /** What it takes of its owner's room. A batch costs about as much memory as an entry. */
-    int weight() {
+    public int weight() {
         return header.count() + 1 + recordsWeight();
     }
 

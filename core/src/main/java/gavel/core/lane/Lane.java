@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  * names its digest, and joins the <i>chain</i> when all below it have. It is <i>firm</i>, or certain to be in the cut,
  * once a certified header records it or the cut has it.
  */
-final class Lane {
+public final class Lane {
     /** How far above its tip a lane may have batches and votes. */
-    static final int WINDOW = 64;
+    public static final int WINDOW = 64;
 
     /** Two rivals rule out a vote in their place, so a third need not be kept. */
     private static final int RIVALS = 2;
@@ -66,36 +66,36 @@ final class Lane {
         this.onDiscard = onDiscard;
     }
 
-    LaneId id() {
+    public LaneId id() {
         return id;
     }
 
     /** The highest certificate held. */
-    Optional<BatchCertificate> tip() {
+    public Optional<BatchCertificate> tip() {
         return certificates.of(height());
     }
 
     /** The number of the tip, or 0. */
-    int height() {
+    public int height() {
         return certificates.height();
     }
 
-    Stamps<BatchCertificate> certificates() {
+    public Stamps<BatchCertificate> certificates() {
         return certificates;
     }
 
     /** The records in certified headers. From the cut on, those of the headers in it, and its own points. */
-    Stamps<Stamp> recorded() {
+    public Stamps<Stamp> recorded() {
         return recorded;
     }
 
     /** The stamps that this process may have acked, and that no certified header records yet. */
-    Collection<Claim> claims() {
+    public Collection<Claim> claims() {
         return claims.all();
     }
 
     /** The tip, and the certificate behind each claim. */
-    List<BatchCertificate> certificatesReliedOn() {
+    public List<BatchCertificate> certificatesReliedOn() {
         return Stream.concat(
                         claims.all().stream().flatMap(claim -> certificates.of(claim.number()).stream()),
                         tip().stream())
@@ -110,7 +110,7 @@ final class Lane {
     }
 
     /** Whether a certificate that it {@link #holds} is among {@link #certificatesReliedOn}. */
-    boolean reliesOn(BatchCertificate certificate) {
+    public boolean reliesOn(BatchCertificate certificate) {
         return certificate.number() == height() || isClaimed(certificate);
     }
 
@@ -177,13 +177,13 @@ final class Lane {
         return rivals.size() < RIVALS && rivals.add(promise);
     }
 
-    boolean promised(BatchId batch) {
+    public boolean promised(BatchId batch) {
         return promises.getOrDefault(batch.number(), List.of()).stream()
                 .anyMatch(promise -> promise.batch().equals(batch));
     }
 
     /** Lowest first. */
-    List<Promise> promises() {
+    public List<Promise> promises() {
         return promises.values().stream().flatMap(List::stream).toList();
     }
 
@@ -206,7 +206,7 @@ final class Lane {
     }
 
     /** Whether this batch is certified or promised, and not yet held. */
-    boolean misses(BatchId batch) {
+    public boolean misses(BatchId batch) {
         return batch.digest().equals(missing.get(batch.number()))
                 || (cut == null && promised(batch) && loose(batch).isEmpty());
     }
@@ -231,33 +231,33 @@ final class Lane {
     }
 
     /** The lowest number of the run of batches that are not held, from this one down. */
-    int lowestMissingWith(int number) {
+    public int lowestMissingWith(int number) {
         Integer below = certifiedAboveChain.lowerKey(number);
         return number > Math.max(height(), cutHeight) ? number : (below == null ? chain.size() : below) + 1;
     }
 
     /** The last batch that this process should come to hold. */
-    int goal() {
+    public int goal() {
         return cut == null ? height() : cutHeight;
     }
 
     /** How many batches from the first on are held. */
-    int held() {
+    public int held() {
         return chain.size();
     }
 
     /** The certified batch with this number, if it is held. */
-    Optional<Held> certified(int number) {
+    public Optional<Held> certified(int number) {
         return Optional.ofNullable(
                 number >= 1 && number <= chain.size() ? chain.get(number - 1) : certifiedAboveChain.get(number));
     }
 
-    boolean isCertified(BatchId batch) {
+    public boolean isCertified(BatchId batch) {
         return batch.digest().equals(digest(batch.number()));
     }
 
     /** The highest batch that is certain to be in the cut. */
-    int firmHeight() {
+    public int firmHeight() {
         return cut == null ? recorded.height() : cutHeight;
     }
 
@@ -266,7 +266,7 @@ final class Lane {
         return firmBeforeCut;
     }
 
-    boolean isFirm(BatchId batch) {
+    public boolean isFirm(BatchId batch) {
         return batch.number() <= firmHeight() && isCertified(batch);
     }
 
@@ -309,7 +309,7 @@ final class Lane {
         return certifiedEntries;
     }
 
-    int looseWeight() {
+    public int looseWeight() {
         return looseWeight;
     }
 

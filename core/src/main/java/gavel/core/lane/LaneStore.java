@@ -1,7 +1,7 @@
 package gavel.core.lane;
 
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.core.legacy.LaneStoreV1;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
@@ -34,7 +34,7 @@ public record LaneStore(Store store, Digest auction) {
             return sequence % RING == 0;
         }
 
-        static long wholeAfter(long sequence) {
+        public static long wholeAfter(long sequence) {
             return sequence - sequence % RING + RING;
         }
     }
@@ -120,7 +120,7 @@ public record LaneStore(Store store, Digest auction) {
         SPARES.scan(store, visitor, auction);
     }
 
-    void put(Page page) {
+    public void put(Page page) {
         PAGES.put(store, page, auction, (int) (page.sequence() % Page.RING));
     }
 
@@ -133,7 +133,7 @@ public record LaneStore(Store store, Digest auction) {
     }
 
     /** Oldest first. */
-    List<Page> pages() {
+    public List<Page> pages() {
         List<Page> pages = new ArrayList<>();
         PAGES.scan(store, pages::add, auction);
         pages.sort(Comparator.comparingLong(Page::sequence));
@@ -152,7 +152,7 @@ public record LaneStore(Store store, Digest auction) {
         BATCHES.scan(store, visitor::accept, auction, owner);
     }
 
-    LaneStoreV1 v1() {
+    public LaneStoreV1 v1() {
         return new LaneStoreV1(store, auction);
     }
 

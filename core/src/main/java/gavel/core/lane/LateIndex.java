@@ -1,7 +1,7 @@
 package gavel.core.lane;
 
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -9,19 +9,19 @@ import java.util.function.BooleanSupplier;
  * Completes the {@link LeafIndex} of the batches that were stored before a start, in slices, so that votes need not wait
  * for it. It only saves copies their room, so it is of no use after bidding.
  */
-final class LateIndex {
+public final class LateIndex {
     private final Self self;
     private final Replica replica;
     private final BooleanSupplier open;
     private boolean working;
 
-    LateIndex(Self self, Replica replica, BooleanSupplier open) {
+    public LateIndex(Self self, Replica replica, BooleanSupplier open) {
         this.self = self;
         this.replica = replica;
         this.open = open;
     }
 
-    void advance() {
+    public void advance() {
         if (!working) {
             step();
         }

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * a lookup. It goes by the leaf and never by the slot, or a twin with a broken signature could keep a bid out. It takes
  * 10 to 18 bytes an entry, and grows in small steps so that no insertion stalls its thread.
  */
-final class LeafIndex {
+public final class LeafIndex {
     private static final int PART_BITS = 8;
 
     /** An entry, and when its batch arrived. */
-    record Location(Held batch, int index, long arrivedNs) {}
+    public record Location(Held batch, int index, long arrivedNs) {}
 
     /** A batch whose entries have the serial numbers from {@code first} on. */
     private static final class Run {
@@ -74,7 +74,7 @@ final class LeafIndex {
     }
 
     /** Whether an entry that is not found is in no batch. */
-    boolean isWhole() {
+    public boolean isWhole() {
         return unindexed.isEmpty();
     }
 
@@ -111,7 +111,7 @@ final class LeafIndex {
     }
 
     /** Whether a batch has been let go. It may have taken the cell of an entry that an earlier batch has too. */
-    boolean hasRemoved() {
+    public boolean hasRemoved() {
         return hasRemoved;
     }
 
@@ -125,12 +125,12 @@ final class LeafIndex {
     }
 
     /** The batches that came with entries, in that order, less the first {@code skipped}. */
-    List<Held> batches(int skipped) {
+    public List<Held> batches(int skipped) {
         return runs.subList(skipped, runs.size()).stream().map(run -> run.batch).toList();
     }
 
     /** Where the only entry of {@code entry} is, given its leaf. */
-    Optional<Location> find(Digest leaf, Entries entry) {
+    public Optional<Location> find(Digest leaf, Entries entry) {
         long hash = hash(leaf);
         long[] part = parts[partOf(hash)];
         long cell = part[probe(part, (int) hash, entry, 0)];

@@ -1,7 +1,7 @@
 package gavel.core.lane;
 
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchCertificate;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * The lane that this boot of this process owns. Each tick may add a batch, without waiting for the certificates of
  * those below. As they come it records their stamps in later headers. Nothing here is stored: a restart opens a new lane.
  */
-final class Proposer {
+public final class Proposer {
     /** A batch that is ready to be sent, and is already in the replica. */
-    record Proposal(Batch batch, Held held, MerkleTree tree) {}
+    public record Proposal(Batch batch, Held held, MerkleTree tree) {}
 
     /** A batch with entries that has no record yet. */
     private record Unrecorded(int number, long proposedWallNs, long proposedNs) {}
@@ -38,7 +38,7 @@ final class Proposer {
      * Room that new bids leave. Changes may take half. The rest is for the headers that record entries, and for what
      * peers hold of earlier lanes.
      */
-    static final int SPARE_ROOM = 4096;
+    public static final int SPARE_ROOM = 4096;
 
     private static final long SHORTEST_ROUND_NS = Duration.ofMillis(25).toNanos();
 
@@ -57,37 +57,37 @@ final class Proposer {
     private final RunningMedian toCertificateNs = new RunningMedian();
     private @Nullable Held top;
 
-    Proposer(Self self, Replica replica) {
+    public Proposer(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
     }
 
-    LaneId id() {
+    public LaneId id() {
         return id;
     }
 
     /** How many more entries this validator's lanes can ever take. */
-    int roomLeft() {
-        return replica.mayOpen(id) && replica.claimsOn(id.owner()) < Limits.OWN_CLAIMS
+    public int roomLeft() {
+        return replica.mayOpen(id) && replica.claimsOn(id.owner()) < ShardLimits.OWN_CLAIMS
                 ? replica.roomLeft(id.owner()) - keptForChanges(self)
                 : 0;
     }
 
     /** The last of the {@link #roomLeft}, which no new bid may take. */
-    static int keptForChanges(Self self) {
-        return Math.min(SPARE_ROOM, Limits.entriesPerOwner(self) / 16) / 2;
+    public static int keptForChanges(Self self) {
+        return Math.min(SPARE_ROOM, ShardLimits.entriesPerOwner(self) / 16) / 2;
     }
 
     /** How many entries the next batch may have. */
-    int capacity() {
+    public int capacity() {
         return inFlight() < self.host().threshold(Threshold.BATCHES_IN_FLIGHT)
                 ? Math.clamp(roomLeft(), 0, self.host().threshold(Threshold.FULL_BATCH))
                 : 0;
     }
 
     /** Whether the lowest batch without a certificate has been out for several of the lane's usual rounds. */
-    boolean lacksVotes() {
+    public boolean lacksVotes() {
         forgetCertified();
         return !uncertifiedSinceNs.isEmpty()
                 && self.host().monotonicNs() - uncertifiedSinceNs.getFirst()
@@ -99,12 +99,12 @@ final class Proposer {
      * it is a claim here, so each peer may have only its part of those. One that is passed over keeps its own claim, and
      * asks again.
      */
-    void recordForPeer(int peer, BatchCertificate certificate) {
+    public void recordForPeer(int peer, BatchCertificate certificate) {
         List<Stamp> pending = pendingByPeer.computeIfAbsent(peer, _ -> new ArrayList<>());
         pending.removeIf(stamp -> replica.lane(id).recorded().reaches(stamp));
         if (pending.size()
                         < Math.ceilDiv(
-                                Limits.CLAIMS_PER_OWNER / 2, self.cluster().size())
+                                ShardLimits.CLAIMS_PER_OWNER / 2, self.cluster().size())
                 && certificate.batch().lane().equals(id)
                 && top != null
                 && certificate.number() <= top.number()) {
@@ -124,7 +124,7 @@ final class Proposer {
     }
 
     /** The next batch, unless it would have neither entries nor records. */
-    Optional<Proposal> next(Entries entries, long wallNs) {
+    public Optional<Proposal> next(Entries entries, long wallNs) {
         recordNewCertificates();
         if ((entries.count() == 0 && due.all().isEmpty()) || inFlight() >= Lane.WINDOW / 2) {
             return Optional.empty();

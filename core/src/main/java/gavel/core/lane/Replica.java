@@ -1,7 +1,7 @@
 package gavel.core.lane;
 
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This process's copy of all the lanes of one auction, in memory and on disk. */
-final class Replica {
+public final class Replica {
     /** A peer's cut may end this far below a tip here, and asking for its certificates would take a round. */
     private static final int SPARE_FOR_THE_CLOSE = 4;
 
@@ -50,7 +50,7 @@ final class Replica {
     private boolean closing;
     private boolean ended;
 
-    Replica(Self self, Digest auction, SharedHeap heap) {
+    public Replica(Self self, Digest auction, SharedHeap heap) {
         this.self = self;
         this.heap = heap;
         this.auction = auction;
@@ -62,31 +62,31 @@ final class Replica {
         load();
     }
 
-    Digest auction() {
+    public Digest auction() {
         return auction;
     }
 
-    VoteCollector votes() {
+    public VoteCollector votes() {
         return votes;
     }
 
-    SpareBatches spares() {
+    public SpareBatches spares() {
         return spares;
     }
 
-    LeafIndex leaves() {
+    public LeafIndex leaves() {
         return leaves;
     }
 
-    Collection<Lane> lanes() {
+    public Collection<Lane> lanes() {
         return lanes;
     }
 
-    Collection<Lane> lanesOf(int owner) {
+    public Collection<Lane> lanesOf(int owner) {
         return byOwner.getOrDefault(owner, List.of());
     }
 
-    Optional<Lane> find(LaneId id) {
+    public Optional<Lane> find(LaneId id) {
         for (Lane lane : lanesOf(id.owner())) {
             if (lane.id().boot() == id.boot()) {
                 return Optional.of(lane);
@@ -95,38 +95,38 @@ final class Replica {
         return Optional.empty();
     }
 
-    Lane lane(LaneId id) {
+    public Lane lane(LaneId id) {
         return find(id).orElseGet(() -> open(id));
     }
 
-    boolean isCut() {
+    public boolean isCut() {
         return cut != null;
     }
 
-    void cut(Cut logged) {
+    public void cut(Cut logged) {
         cut = logged;
         lanes.forEach(lane -> lane.cut(logged));
         logged.tips().forEach(tip -> lane(tip.lane()));
     }
 
     /** Whether this lane is known, or its owner may open another. */
-    boolean mayOpen(LaneId id) {
+    public boolean mayOpen(LaneId id) {
         return find(id).isPresent()
-                || (self.cluster().has(id.owner()) && lanesOf(id.owner()).size() < Limits.LANES_PER_OWNER);
+                || (self.cluster().has(id.owner()) && lanesOf(id.owner()).size() < ShardLimits.LANES_PER_OWNER);
     }
 
     /** How much of its room an owner has left, in entries. */
     int roomLeft(int owner) {
-        return Limits.entriesPerOwner(self) - heap.takenElsewhere(owner) - taken(owner);
+        return ShardLimits.entriesPerOwner(self) - heap.takenElsewhere(owner) - taken(owner);
     }
 
     /** How much of it the owner's lanes in this auction take. */
-    int taken(int owner) {
+    public int taken(int owner) {
         return sumOver(owner, Lane::weight);
     }
 
     /** What the certified batches take in all, be they held yet or not. */
-    int certifiedWeight() {
+    public int certifiedWeight() {
         return lanes.stream().mapToInt(Lane::certifiedWeight).sum();
     }
 
@@ -142,36 +142,36 @@ final class Replica {
     }
 
     /** The lane's batches that are not held, less those that could be refused on arrival and so be fetched for ever. */
-    List<BatchId> wanted(Lane lane) {
+    public List<BatchId> wanted(Lane lane) {
         List<BatchId> wanted = hasMemory() ? lane.wanted() : List.of();
         return wanted.isEmpty() || hasRoom(lane.id().owner(), BatchHeader.MAX_ENTRIES + 1)
                 ? wanted
                 : wanted.stream().filter(lane::isCertified).toList();
     }
 
-    int claimsOn(int owner) {
+    public int claimsOn(int owner) {
         return sumOver(owner, lane -> lane.claims().size());
     }
 
-    List<Claim> claims() {
+    public List<Claim> claims() {
         return lanes.stream().flatMap(lane -> lane.claims().stream()).toList();
     }
 
-    boolean backs(Claim claim) {
+    public boolean backs(Claim claim) {
         return find(claim.lane()).filter(lane -> lane.backs(claim)).isPresent();
     }
 
     /** Keeps a claim that is backed. */
-    void claim(Claim claim) {
+    public void claim(Claim claim) {
         changed |= lane(claim.lane()).claim(claim);
     }
 
     /** The latest stamp that this process has acked. Its votes come after that, even if its clock is set back. */
-    long ackedNs() {
+    public long ackedNs() {
         return ackedNs;
     }
 
-    void acked(long stampNs) {
+    public void acked(long stampNs) {
         changed |= stampNs > ackedNs;
         ackedNs = Math.max(ackedNs, stampNs);
     }
@@ -182,7 +182,7 @@ final class Replica {
     }
 
     /** Verifies and takes a peer's certificates. It takes none, and says false, if one is forged. */
-    boolean absorb(CertificateBundle bundle) {
+    public boolean absorb(CertificateBundle bundle) {
         if (!bundle.verify(self.cluster(), auction, self.shard())) {
             return false;
         }
@@ -191,7 +191,7 @@ final class Replica {
     }
 
     /** These certificates, with the proof of the vote clock. */
-    CertificateBundle bundle(Collection<BatchCertificate> certificates) {
+    public CertificateBundle bundle(Collection<BatchCertificate> certificates) {
         return CertificateBundle.of(certificates, votes.floorProof());
     }
 
@@ -202,7 +202,7 @@ final class Replica {
     }
 
     /** Takes and stores a promise that its owner has signed. */
-    void promise(Promise promise) {
+    public void promise(Promise promise) {
         if (lane(promise.batch().lane()).promise(promise)) {
             disk.put(promise);
         }
@@ -216,23 +216,23 @@ final class Replica {
     }
 
     /** Bidding has ended here, so no claim is added. From now on {@link #prune} must be called apart from saving. */
-    void end() {
+    public void end() {
         ended = true;
         closing = true;
     }
 
     /** A quorum has reported. */
-    void beginClosing() {
+    public void beginClosing() {
         closing = true;
     }
 
     /** Whether bidding has ended here, or at a quorum. */
-    boolean isClosing() {
+    public boolean isClosing() {
         return closing || isCut();
     }
 
     /** Writes what has changed. Whatever a message relies on must be saved, and then synced, before it leaves. */
-    void save() {
+    public void save() {
         if (!ended) {
             prune();
         }
@@ -269,14 +269,14 @@ final class Replica {
     }
 
     private boolean hasRoom(int owner, int weight) {
-        return weight <= roomLeft(owner) && sumOver(owner, Lane::looseWeight) <= Limits.UNCERTIFIED_PER_OWNER;
+        return weight <= roomLeft(owner) && sumOver(owner, Lane::looseWeight) <= ShardLimits.UNCERTIFIED_PER_OWNER;
     }
 
     /**
      * Forgets old certificates. Only an owner's latest lane goes on, so only there is one of use for a record that is
      * still to come.
      */
-    void prune() {
+    public void prune() {
         int laterOwner = 0;
         for (Lane lane : lanes.reversed()) {
             boolean goesOn = lane.id().owner() != laterOwner;
@@ -314,7 +314,7 @@ final class Replica {
     }
 
     /** Whether a batch is firm or in this boot's own lane, so that no other batch is a better place for its entries. */
-    boolean isDependable(Held batch) {
+    public boolean isDependable(Held batch) {
         Lane lane = lane(batch.lane());
         return lane.isFirm(batch.id())
                 || batch.lane()

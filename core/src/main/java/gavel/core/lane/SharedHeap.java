@@ -8,8 +8,6 @@ public interface SharedHeap {
     /** Whether even certified batches must be done without, since there is no memory for them. */
     boolean isExhausted();
 
-    Rooms rooms();
-
     /** Whether this owner's stored batches are read into memory. */
     default boolean loads(int owner) {
         return true;

@@ -1,8 +1,8 @@
 package gavel.core.lane;
 
-import gavel.core.Host;
-import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchId;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  *
  * <p>An owner has as much room here as all the peers have for it in their lanes, up to what one message can tell of.
  */
-final class SpareBatches {
+public final class SpareBatches {
     private static final int MOST_PER_OWNER = 1 << 16;
 
     private final Self self;
@@ -39,17 +39,17 @@ final class SpareBatches {
         this.disk = disk;
         this.fetcher = new Fetcher<>(
                 self,
-                Repair.FETCH_WAIT,
-                () -> Fetcher.others(self),
+                Fetched.WAIT,
+                self::others,
                 batch -> new LaneMessage.Fetch(disk.auction(), batch, batch.number()));
         disk.scanSpares(this::add);
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return kept.isEmpty();
     }
 
-    boolean has(BatchId batch) {
+    public boolean has(BatchId batch) {
         return kept.containsKey(batch);
     }
 
@@ -61,11 +61,11 @@ final class SpareBatches {
                                 other != null && other.lane().equals(batch.lane()) && other.number() == batch.number());
     }
 
-    int count(int owner) {
+    public int count(int owner) {
         return counts.getOrDefault(owner, 0);
     }
 
-    Stream<Promise> promises(int firstOwner, int lastOwner) {
+    public Stream<Promise> promises(int firstOwner, int lastOwner) {
         return kept.values().stream().map(LaneStore.Spare::promise).filter(promise -> {
             LaneId lane = promise.batch().lane();
             return lane.owner() >= firstOwner && lane.owner() <= lastOwner;
@@ -73,7 +73,7 @@ final class SpareBatches {
     }
 
     /** Fetches these, whose signatures have been checked, and no others. */
-    void seekOnly(List<Promise> promises) {
+    public void seekOnly(List<Promise> promises) {
         sought.clear();
         promises.stream()
                 .filter(promise -> hasRoom(promise.batch().lane().owner()))
@@ -82,13 +82,13 @@ final class SpareBatches {
         List.copyOf(sought.keySet()).forEach(fetcher::want);
     }
 
-    void onBatches(int sender, LaneMessage.Batches reply) {
+    public void onBatches(int sender, LaneMessage.Batches reply) {
         Cluster cluster = self.cluster();
         fetcher.onReply(
                 reply.asked(),
                 self.shardPeers().get(sender - 1),
                 Host.Priority.BACKGROUND,
-                () -> Repair.chained(cluster, reply).map(List::getFirst),
+                () -> Fetched.chained(cluster, reply).map(List::getFirst),
                 fetched -> {
                     Promise promise = sought.remove(reply.asked());
                     if (promise != null && hasRoom(promise.batch().lane().owner())) {
@@ -101,7 +101,7 @@ final class SpareBatches {
     }
 
     /** Frees the room of those whose places the lanes have filled with certified batches. */
-    void forget(Predicate<BatchId> isSuperseded) {
+    public void forget(Predicate<BatchId> isSuperseded) {
         for (BatchId batch : kept.keySet().stream().filter(isSuperseded).toList()) {
             charge(Objects.requireNonNull(kept.remove(batch)), -1);
             disk.deleteSpare(batch);
@@ -110,7 +110,7 @@ final class SpareBatches {
 
     private boolean hasRoom(int owner) {
         return count(owner) < MOST_PER_OWNER
-                && weights.getOrDefault(owner, 0) < 2L * self.cluster().size() * Limits.UNCERTIFIED_PER_OWNER;
+                && weights.getOrDefault(owner, 0) < 2L * self.cluster().size() * ShardLimits.UNCERTIFIED_PER_OWNER;
     }
 
     private void add(LaneStore.Spare spare) {

@@ -1,7 +1,8 @@
 package gavel.core.lane;
 
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Self;
+import gavel.core.host.SignatureAllowance;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -22,12 +23,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The peers' batches and votes since this process's last tick. Their signatures are checked together. */
-final class TickInbox {
+public final class TickInbox {
     /** Seconds of ticks from every peer. Only a process whose disk has stopped comes near it. */
     private static final int MOST_WAITING = 8192;
 
     /** What one peer's waiting ticks may hold, in entries. It is a little more than could all get votes at once. */
-    static final int MOST_FROM_A_PEER = Limits.UNCERTIFIED_PER_OWNER + 2 * BatchHeader.MAX_ENTRIES;
+    static final int MOST_FROM_A_PEER = ShardLimits.UNCERTIFIED_PER_OWNER + 2 * BatchHeader.MAX_ENTRIES;
 
     /** A full list of votes takes as much memory as so many entries. */
     private static final int VOTES_WEIGHT = 10;
@@ -44,7 +45,7 @@ final class TickInbox {
     private final List<Arrival> waiting = new ArrayList<>();
     private final int[] weightBySender;
 
-    TickInbox(Self self, Auction auction, Replica replica, Allowances allowances) {
+    public TickInbox(Self self, Auction auction, Replica replica, Allowances allowances) {
         this.self = self;
         this.lots = auction.listing().lots().size();
         this.takesEntries = auction.hasLines();
@@ -53,7 +54,7 @@ final class TickInbox {
         this.weightBySender = new int[self.cluster().size() + 1];
     }
 
-    void add(int sender, LaneMessage.Tick tick) {
+    public void add(int sender, LaneMessage.Tick tick) {
         int weight = VOTES_WEIGHT * tick.votes().size()
                 + tick.batch().map(it -> it.entries().count()).orElse(0);
         if (waiting.size() < MOST_WAITING
@@ -65,7 +66,7 @@ final class TickInbox {
     }
 
     /** Whether it is worth a drain of its own before the tick's. */
-    boolean isHeavy() {
+    public boolean isHeavy() {
         int entries = 0;
         for (Arrival arrival : waiting) {
             entries += arrival.tick().batch().map(it -> it.entries().count()).orElse(0);
@@ -74,7 +75,7 @@ final class TickInbox {
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */
-    void drain() {
+    public void drain() {
         List<Check> checks = new ArrayList<>();
         for (Arrival arrival : waiting) {
             arrival.tick().votes().forEach(list -> checks.add(check(arrival.sender(), list)));
@@ -119,7 +120,7 @@ final class TickInbox {
     }
 
     /** Takes a batch that is wanted, or that its owner has signed, unless it is malformed or has no place. */
-    void take(StoredBatch stored, BatchId id, MerkleTree tree) {
+    public void take(StoredBatch stored, BatchId id, MerkleTree tree) {
         Held batch = new Held(stored, id);
         Entries entries = batch.entries();
 

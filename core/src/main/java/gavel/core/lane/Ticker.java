@@ -1,7 +1,7 @@
 package gavel.core.lane;
 
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -14,9 +14,9 @@ import java.util.OptionalLong;
  * <p>A tick is {@code IDLE}, then {@code GATHERING} for a moment in which the slowest peers' ticks arrive, and then
  * {@code SYNCING} until its message has left.
  */
-final class Ticker {
+public final class Ticker {
     /** What a tick does. */
-    interface Steps {
+    public interface Steps {
         /** Does what it can while the tick gathers. */
         void prepare();
 
@@ -52,7 +52,7 @@ final class Ticker {
     private long alarmNs;
     private boolean alarmSet;
 
-    Ticker(Self self, Steps steps) {
+    public Ticker(Self self, Steps steps) {
         this.self = self;
         this.steps = steps;
         this.numbers = new long[self.cluster().size()];
@@ -61,26 +61,26 @@ final class Ticker {
     }
 
     /** A peer's tick has arrived. Its latest number counts and not its highest, since it may have started again. */
-    void heard(int validator, long number) {
+    public void heard(int validator, long number) {
         numbers[validator - 1] = Math.clamp(number, 0, Long.MAX_VALUE / 2);
         wanted = true;
         advance();
     }
 
     /** There may be something to say. */
-    void wake() {
+    public void wake() {
         if (!wanted) {
             wanted = true;
             advance();
         }
     }
 
-    boolean isIdle() {
+    public boolean isIdle() {
         return state == State.IDLE;
     }
 
     /** Ends the tick. {@code sent} is its number, if it had anything to say. */
-    void finish(OptionalLong sent) {
+    public void finish(OptionalLong sent) {
         sent.ifPresent(number -> {
             numbers[self.validator() - 1] = number;
             spokeNs = beganNs;
@@ -90,7 +90,7 @@ final class Ticker {
     }
 
     /** How long one tick's signatures took to make. It tells how quick this machine is. */
-    void signingTook(long ns) {
+    public void signingTook(long ns) {
         signingNs.add(ns);
     }
 

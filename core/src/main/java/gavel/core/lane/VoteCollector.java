@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Turns everyone's votes into certificates, and keeps the vote clock. Each validator's latest lists are remembered, and
  * no more, so a liar crowds out only its own. Everything given to it has been verified.
  */
-final class VoteCollector {
+public final class VoteCollector {
     private static final int LISTS_REMEMBERED = Lane.WINDOW / 2;
 
     /** One batch's votes, by validator. */
@@ -67,7 +67,7 @@ final class VoteCollector {
     }
 
     /** Counts a list that came from its signer. */
-    void add(Votes received) {
+    public void add(Votes received) {
         Votes votes = withSharedBoots(received);
         int validator = votes.validator();
         Deque<Counted> own = remembered.get(validator);
@@ -98,7 +98,7 @@ final class VoteCollector {
         latest.merge(votes.validator(), votes, (old, _) -> old.timeNs() >= votes.timeNs() ? old : votes);
     }
 
-    boolean hasNews() {
+    public boolean hasNews() {
         return !changed.isEmpty();
     }
 
@@ -143,7 +143,7 @@ final class VoteCollector {
      * A time that 2q - n validators have signed or passed, so an honest clock has reached it. No certificate from the
      * votes seen here is stamped later, and this process's own votes come after it.
      */
-    long floorNs() {
+    public long floorNs() {
         long[] timesNs = latest.values().stream().mapToLong(Votes::timeNs).toArray();
         return Math.max(floorNs, Certificate.stampNs(cluster, timesNs));
     }

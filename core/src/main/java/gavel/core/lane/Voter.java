@@ -1,7 +1,7 @@
 package gavel.core.lane;
 
-import gavel.core.Mark;
-import gavel.core.Self;
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.BatchCertificate;
@@ -48,10 +48,10 @@ import java.util.stream.Gatherers;
  * <p>After the seal there are no votes. The last batches in its report are acked with it, at the last instant before the
  * close. After the cut a batch's final stamp is acked, which needs no disk.
  */
-final class Voter {
+public final class Voter {
     /** One tick's votes and acks, signed. They may leave only once the replica is saved and synced. */
-    record Decision(List<Votes> votes, Optional<Acks> acks) {
-        static final Decision NOTHING = new Decision(List.of(), Optional.empty());
+    public record Decision(List<Votes> votes, Optional<Acks> acks) {
+        public static final Decision NOTHING = new Decision(List.of(), Optional.empty());
     }
 
     /** How far this boot has come in one lane. */
@@ -108,7 +108,7 @@ final class Voter {
      * @param takesEntries false in an auction without lines, where it only acks what was certified before the upgrade
      * @param wakeAfter asks for another tick, when only time stands between this process and an ack
      */
-    Voter(
+    public Voter(
             Self self,
             Replica replica,
             long closeNs,
@@ -125,12 +125,12 @@ final class Voter {
     }
 
     /** The owner lacks votes, or has some whose boots do not agree. */
-    void voteAgain(Lane lane) {
+    public void voteAgain(Lane lane) {
         of(lane).votesAgain = true;
     }
 
     /** A peer's own lane goes first, since bidders wait for that, and what no longer fits is the last that it asked. */
-    void ackAgain(int peer, List<LaneMessage.Height> wanted) {
+    public void ackAgain(int peer, List<LaneMessage.Height> wanted) {
         Deque<LaneMessage.Height> queue = asked.computeIfAbsent(peer, _ -> new ArrayDeque<>());
         wanted.stream().filter(height -> height.lane().owner() != peer).forEach(queue::addLast);
         wanted.reversed().stream()
@@ -142,12 +142,12 @@ final class Voter {
     }
 
     /** The batches whose certificates the last decision lacked, and so could not vote further. */
-    List<LaneMessage.Height> unbacked() {
+    public List<LaneMessage.Height> unbacked() {
         return List.copyOf(unbacked);
     }
 
     /** Only while bidding is open here, as it was at {@code wallNs}. Says whether there is anything to {@link #sign}. */
-    boolean decide(long wallNs) {
+    public boolean decide(long wallNs) {
         long floorNs = replica.votes().floorNs();
         unbacked.clear();
         for (Lane lane : replica.lanes()) {
@@ -170,7 +170,7 @@ final class Voter {
     }
 
     /** Call it in the same event as the first report is made, which has every tip at that instant or earlier. */
-    Decision decideWithReport() {
+    public Decision decideWithReport() {
         for (Lane lane : replica.lanes()) {
             for (int number = lastAcked(lane, lane.firmHeight()) + 1; number <= lane.height(); number++) {
                 lane.certified(number)
@@ -183,7 +183,7 @@ final class Voter {
     }
 
     /** Acks what the close left without a record, as soon as its lane is held, and whatever is asked for. */
-    Decision decideAfterCut() {
+    public Decision decideAfterCut() {
         for (Lane lane : replica.lanes()) {
             if (lane.held() >= lane.goal() && ackedAfterCut.add(lane.id())) {
                 for (int number = lastAcked(lane, lane.firmBeforeCut()) + 1; number <= lane.goal(); number++) {
@@ -303,7 +303,7 @@ final class Voter {
     private boolean ackAim(Lane lane, Held batch, long aimNs, long wallNs, long floorNs) {
         if (aimNs != BatchHeader.NO_AIM
                 && aimNs < wallNs
-                && aimNs <= floorNs + Limits.AIM_PAST_FLOOR_NS
+                && aimNs <= floorNs + ShardLimits.AIM_PAST_FLOOR_NS
                 && ack(lane, batch, aimNs)) {
             self.host().mark(Mark.ACKED_AN_AIM);
             return true;
@@ -340,7 +340,7 @@ final class Voter {
     private boolean claim(Lane lane, Held batch, Claim claim) {
         if (batch.header().count() == 0
                 || !lane.backs(claim)
-                || (!lane.covers(claim) && replica.claimsOn(lane.id().owner()) >= Limits.CLAIMS_PER_OWNER)) {
+                || (!lane.covers(claim) && replica.claimsOn(lane.id().owner()) >= ShardLimits.CLAIMS_PER_OWNER)) {
             return false;
         }
         replica.claim(claim);
@@ -378,7 +378,7 @@ final class Voter {
     }
 
     /** Call it in the same event as the decision, or it could claim to know of a boot that the decision did not. */
-    Decision sign() {
+    public Decision sign() {
         if (batches.isEmpty() && acks.isEmpty()) {
             return Decision.NOTHING;
         }

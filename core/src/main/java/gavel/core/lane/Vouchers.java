@@ -1,8 +1,8 @@
 package gavel.core.lane;
 
-import gavel.core.Mark;
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
@@ -20,7 +20,7 @@ import java.util.TreeMap;
  *
  * <p>A process stores its own word, since after a restart of all there would be nobody left to vouch.
  */
-final class Vouchers {
+public final class Vouchers {
 
     private static final long MIN_PERIOD_NS = Duration.ofMillis(80).toNanos();
     /** While messages are this frequent, it is worth waiting for the next. */
@@ -59,7 +59,7 @@ final class Vouchers {
     private long periodNs = Long.MAX_VALUE;
     private long askedNs;
 
-    Vouchers(Self self, Replica replica) {
+    public Vouchers(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
         this.toldNs = nowNs() - RUSH_PERIOD_NS;
@@ -68,7 +68,7 @@ final class Vouchers {
         disk.wellSigned().forEach(found -> of(found.lane()).stored = found.number());
     }
 
-    void onVouch(int sender, LaneMessage.Vouch vouch) {
+    public void onVouch(int sender, LaneMessage.Vouch vouch) {
         for (LaneMessage.Height height : vouch.heights()) {
             if (sender != self.validator() && replica.find(height.lane()).isPresent()) {
                 Word word = of(height.lane());
@@ -127,7 +127,7 @@ final class Vouchers {
     }
 
     /** Gives the peers this process's word, if there is enough news. */
-    void tell() {
+    public void tell() {
         long nowNs = nowNs();
         if (untoldEntries >= self.host().threshold(Threshold.WORTH_VOUCHING) && nowNs - toldNs >= MIN_PERIOD_NS) {
             untoldEntries = 0;

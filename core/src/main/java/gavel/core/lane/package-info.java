@@ -1,19 +1,18 @@
 /**
- * Bidding: admitting entries to this process's lane, and voting for, acking and fetching everyone's batches.
- * docs/architecture.md has the protocol. Start at {@link gavel.core.lane.Lanes}, whose tick runs these in order.
+ * The lanes of one auction, and the rules by which this process votes in them. Nothing here knows of a client. A tick
+ * uses the parts in this order.
  *
  * <ol>
- *   <li>{@code Ticker} says when. {@code TickInbox} then gives the peers' batches and votes to the {@code Replica}, which
- *       holds every {@code Lane}, over {@code LaneStore}. Its {@code VoteCollector} makes the certificates.
- *   <li>The {@code Proposer} makes this process's next batch. {@code Admission} fills it from the {@code EntryQueue}, as
- *       far as {@code Allotment} and {@code Room} allow. It leaves out whatever {@code LeafIndex} finds in some lane.
- *   <li>The {@code Voter} decides the votes and acks, and after one sync they all leave in one message.
- *   <li>{@code Receipts} answers the clients that wait, as acks arrive. {@code Lookups} finds their slots for them.
+ *   <li>The {@link gavel.core.lane.Ticker} says when.
+ *   <li>The {@code TickInbox} verifies the peers' batches and votes, and gives them to the {@link gavel.core.lane.Replica}.
+ *       That holds every {@code Lane} in memory, over the {@code LaneStore}. Its {@code VoteCollector} makes the
+ *       certificates, and its {@code LeafIndex} finds an entry by its bytes.
+ *   <li>The {@link gavel.core.lane.Voter} decides the votes and acks. It has the rules that receipts rest on.
+ *   <li>After one sync, the {@code Proposer} makes this process's next batch, and all of it leaves in one message.
  * </ol>
  *
- * <p>Beside the ticks, {@code Repair} makes up for lost messages, and {@code Inheritance} for a lost disk. {@code
- * Checker} checks the signatures that {@code Vouchers} do not cover, and gives {@code FirmLanes} to the opening and the
- * tally. The {@code Book} of lines answers for deposits. {@code Limits}, {@code Allowances} and {@code Suspects} bound what a peer
- * or a bidder can cost.
+ * <p>Behind the ticks, the {@code Checker} checks the bids' signatures that {@code Vouchers} do not cover, and shows the
+ * opening and the tally the {@code FirmLanes}. {@code ShardLimits}, {@code SharedHeap} and {@code Allowances} bound what a
+ * peer can cost.
  */
 package gavel.core.lane;

@@ -1,7 +1,7 @@
 package gavel.core.legacy;
 
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchV1;

@@ -1,6 +1,6 @@
 package gavel.core.legacy;
 
-import gavel.core.lane.DepositCounter;
+import gavel.core.admission.DepositCounter;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.SlotTable;

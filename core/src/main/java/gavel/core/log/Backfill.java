@@ -1,10 +1,10 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.Table;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Table;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ended;
@@ -129,7 +129,7 @@ final class Backfill {
 
     /** Only the first shard is sure to have had every block, so another asks there too. */
     private List<Peer> sources() {
-        List<Peer> sources = new ArrayList<>(Fetcher.others(self));
+        List<Peer> sources = new ArrayList<>(self.others());
         if (self.shard() != 0) {
             sources.addFirst(new Peer(self.validator(), 0));
         }

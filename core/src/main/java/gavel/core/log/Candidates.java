@@ -1,9 +1,9 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.Table;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Table;
 import gavel.protocol.Cluster;
 import gavel.protocol.log.Body;
 import gavel.wire.Digest;

@@ -1,10 +1,10 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.ShardTree;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.ShardTree;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Blocks;
 import gavel.core.message.LogMessage.FetchBlocks;
@@ -34,7 +34,7 @@ final class CatchUp {
     private static final Duration LISTING_WAIT = Duration.ofSeconds(1);
 
     private final Self self;
-    private final Replica replica;
+    private final StoredLedger replica;
     private final LogArchive archive;
     private final Links links;
     private final Consumer<Block> apply;
@@ -54,7 +54,7 @@ final class CatchUp {
 
     private boolean fedByParent;
 
-    CatchUp(Self self, Replica replica, LogArchive archive, Links links, Consumer<Block> apply) {
+    CatchUp(Self self, StoredLedger replica, LogArchive archive, Links links, Consumer<Block> apply) {
         this.self = self;
         this.replica = replica;
         this.archive = archive;
@@ -64,8 +64,7 @@ final class CatchUp {
         this.serving = new PeerJobs(self.host(), Host.Priority.URGENT, 2);
         this.following = new Fetcher<>(
                 self, Duration.ofNanos(Timing.RESEND_NS), links::ahead, height -> new FetchBlocks(height, true));
-        this.listings =
-                new Fetcher<>(self, LISTING_WAIT, () -> Fetcher.others(self), height -> new FetchBlocks(height, false));
+        this.listings = new Fetcher<>(self, LISTING_WAIT, self::others, height -> new FetchBlocks(height, false));
         findMissingListings();
     }
 

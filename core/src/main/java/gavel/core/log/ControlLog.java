@@ -1,8 +1,9 @@
 package gavel.core.log;
 
-import gavel.core.DeferredStep;
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.DeferredStep;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Bar;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -29,7 +30,7 @@ public final class ControlLog {
     private final Runnable onChange;
     private final LogArchive archive;
     private final Checkpoints checkpoints;
-    private final Replica replica;
+    private final StoredLedger replica;
     private final Proofs proofs;
     private final Links links;
     private final CatchUp catchUp;
@@ -55,7 +56,7 @@ public final class ControlLog {
         this.onChange = onChange;
         this.archive = new LogArchive(self.store());
         this.checkpoints = new Checkpoints(self, archive);
-        this.replica = new Replica(self, archive, checkpoints);
+        this.replica = new StoredLedger(self, archive, checkpoints);
         this.proofs = new Proofs(self);
         this.links = new Links(self, replica, proofs);
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);

@@ -1,8 +1,8 @@
 package gavel.core.log;
 
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.ShardTree;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.ShardTree;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Bar;
 import gavel.core.message.LogMessage.Status;
@@ -29,7 +29,7 @@ final class Links {
     private static final long ACROSS_NS = Duration.ofSeconds(1).toNanos();
 
     private final Self self;
-    private final Replica replica;
+    private final StoredLedger replica;
     private final Proofs proofs;
     private final List<Peer> children;
     private final List<Peer> all;
@@ -39,7 +39,7 @@ final class Links {
     private final Timing.Pace acrossPace;
     private Optional<Bar> bar = Optional.empty();
 
-    Links(Self self, Replica replica, Proofs proofs) {
+    Links(Self self, StoredLedger replica, Proofs proofs) {
         this.self = self;
         this.replica = replica;
         this.proofs = proofs;

@@ -1,7 +1,8 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Self;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.log.BlockHeader;

@@ -1,7 +1,7 @@
 package gavel.core.log;
 
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.CertifiedCheckpoint;

@@ -1,8 +1,8 @@
 package gavel.core.log;
 
-import gavel.core.Peer;
-import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.LogMessage;
 import gavel.wire.Digest;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Self;
-import gavel.core.Table;
-import gavel.core.lane.Limits;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.host.Table;
+import gavel.core.lane.ShardLimits;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
@@ -140,7 +140,7 @@ final class OrderDesk {
                 .distinct()
                 .mapToInt(listing -> listing.lots().size())
                 .sum();
-        boolean fitsHere = lots <= Limits.lotsThatFit(self.host().heapBytes(), entriesTaken.getAsInt());
+        boolean fitsHere = lots <= ShardLimits.lotsThatFit(self.host().heapBytes(), entriesTaken.getAsInt());
         int withoutRoom = self.liveness().peersWithoutRoomFor(lots) + (fitsHere ? 0 : 1);
         return self.cluster().size() - withoutRoom >= self.cluster().quorum()
                 ? Optional.empty()
@@ -152,8 +152,8 @@ final class OrderDesk {
      * with no successor. A full heap lets it add more lots than an auction can have.
      */
     private boolean postpones(Listing listing) {
-        int added = Limits.freeLotsIn(self.host().heapBytes());
-        int bidMeanwhile = Limits.entriesIn(self.host().heapBytes()) / PARTS_BID_MEANWHILE;
+        int added = ShardLimits.freeLotsIn(self.host().heapBytes());
+        int bidMeanwhile = ShardLimits.entriesIn(self.host().heapBytes()) / PARTS_BID_MEANWHILE;
         return cancelledNamesake(listing)
                 .filter(old -> entriesTaken.getAsInt()
                         <= TAKEN.get(self.store(), old.endedAt()).orElse(0) + bidMeanwhile)

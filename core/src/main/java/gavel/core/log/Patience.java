@@ -1,6 +1,6 @@
 package gavel.core.log;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package gavel.core.log;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.message.LogMessage;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package gavel.core.log;
 
-import gavel.core.Self;
-import gavel.core.Table;
+import gavel.core.host.Self;
+import gavel.core.host.Table;
 import gavel.protocol.log.Commit;
 import gavel.protocol.log.Lock;
 import gavel.protocol.log.LogState;

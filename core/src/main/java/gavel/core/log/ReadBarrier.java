@@ -1,7 +1,7 @@
 package gavel.core.log;
 
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.log.Lock;

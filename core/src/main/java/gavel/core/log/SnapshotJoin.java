@@ -1,9 +1,9 @@
 package gavel.core.log;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Snapshot;
@@ -26,7 +26,7 @@ final class SnapshotJoin {
     private static final long STRANDED_NS = Duration.ofSeconds(3).toNanos();
 
     private final Self self;
-    private final Replica replica;
+    private final StoredLedger replica;
     private final Runnable onInstalled;
     private final Fetcher<LogMessage.FetchPage> fetcher;
     private final NavigableMap<Integer, CertifiedCheckpoint> offers = new TreeMap<>();
@@ -35,11 +35,11 @@ final class SnapshotJoin {
     private long offeredAtHeight = -1;
     private long progressNs;
 
-    SnapshotJoin(Self self, Replica replica, Runnable onInstalled) {
+    SnapshotJoin(Self self, StoredLedger replica, Runnable onInstalled) {
         this.self = self;
         this.replica = replica;
         this.onInstalled = onInstalled;
-        this.fetcher = new Fetcher<>(self, PAGE_WAIT, () -> Fetcher.others(self), question -> question);
+        this.fetcher = new Fetcher<>(self, PAGE_WAIT, self::others, question -> question);
     }
 
     boolean downloading() {

@@ -1,6 +1,6 @@
 package gavel.core.log;
 
-import gavel.core.Host;
+import gavel.core.host.Host;
 import java.time.Duration;
 
 /** How long the log waits. None of it bears on safety. */

@@ -1,7 +1,7 @@
 package gavel.core.log;
 
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;

@@ -1,6 +1,6 @@
 package gavel.core.log;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.log.ViewProof;

@@ -6,7 +6,7 @@
  *   <li>Commands reach the leader through {@code OrderDesk}, {@code Pool} and {@code Offers}.
  *   <li>{@code Agreement} chooses blocks. Its safety rests on {@code Proofs}, {@code Locks} and {@code Candidates}, and
  *       its progress on {@code Views} and {@code Patience}.
- *   <li>Every process applies blocks to its {@code Replica}, and writes {@code Checkpoints} and the {@code LogArchive}.
+ *   <li>Every process applies blocks to its {@code StoredLedger}, and writes {@code Checkpoints} and the {@code LogArchive}.
  *   <li>{@code Links} shows a process that it is behind. {@code CatchUp}, {@code SnapshotJoin} and {@code Backfill}
  *       fetch what it lacks.
  * </ul>

@@ -1,6 +1,5 @@
 package gavel.core.message;
 
-import gavel.core.recovery.Boot;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.Promise;

@@ -1,11 +1,5 @@
 package gavel.core.message;
 
-import gavel.crypto.sign.Signature;
-import gavel.protocol.Cluster;
-import gavel.protocol.Roster;
-import gavel.protocol.close.Cut;
-import gavel.protocol.close.CutProof;
-import gavel.protocol.close.Report;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchId;
@@ -14,18 +8,13 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.lane.Votes;
-import gavel.protocol.opening.Endorsement;
-import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
-import gavel.wire.Domain;
 import gavel.wire.Tag;
 import java.util.List;
 import java.util.Optional;
 
-/** One auction's traffic inside a shard, from the first batch to the cut. Only ticks flow while nothing is lost. */
-public sealed interface LaneMessage extends Message {
-    Digest auction();
-
+/** The traffic of one auction's lanes inside a shard. Only ticks flow while nothing is lost. */
+public sealed interface LaneMessage extends BiddingMessage {
     /**
      * All that a process says in one tick, after one sync of its disk.
      *
@@ -95,74 +84,4 @@ public sealed interface LaneMessage extends Message {
      */
     @Tag(35)
     record Vouch(Digest auction, List<Height> heights, boolean behind) implements LaneMessage {}
-
-    /** A sealed process's report. */
-    @Tag(26)
-    record Sealed(Digest auction, Report report) implements LaneMessage {}
-
-    /** A report's points, and the signatures of validators that have found a certificate for each. */
-    record Backed(Cut points, List<Endorsement> endorsements) {
-        private static final Domain STATEMENT = new Domain("backed");
-
-        public Backed {
-            endorsements = Endorsement.bounded(endorsements);
-        }
-
-        public static Digest statement(Cluster cluster, int shard, Digest auction, Cut points) {
-            return STATEMENT.hash(cluster.id(), shard, auction, points);
-        }
-    }
-
-    /** Asks for the receiver's signature on each of these {@link Backed#statement}s that it can give. */
-    @Tag(32)
-    record AskBacks(Digest auction, List<Digest> statements) implements LaneMessage {
-        public AskBacks {
-            requireOneForEachReport(statements);
-        }
-    }
-
-    @Tag(33)
-    record Backs(Digest auction, Digest statement, Signature signature) implements LaneMessage {}
-
-    /**
-     * Asks the shard to attest a cut.
-     *
-     * @param backed the reports in it whose certificates the sender has not kept
-     */
-    @Tag(29)
-    record ProposeCut(Digest auction, Cut cut, List<Backed> backed) implements LaneMessage {
-        public ProposeCut {
-            requireOneForEachReport(backed);
-        }
-
-        public ProposeCut(Digest auction, Cut cut) {
-            this(auction, cut, List.of());
-        }
-
-        public int points() {
-            return cut.points().size()
-                    + backed.stream()
-                            .mapToInt(it -> it.points().points().size())
-                            .sum();
-        }
-    }
-
-    /** A vote on the {@link CutProof#statement} of the receiver's cut. */
-    @Tag(30)
-    record AttestCut(Digest auction, Digest statement, Vote vote) implements LaneMessage {}
-
-    /** The sender's cut has its attestation, so the receiver need not make one. */
-    @Tag(31)
-    record Attested(CutProof proof) implements LaneMessage {
-        @Override
-        public Digest auction() {
-            return proof.auction();
-        }
-    }
-
-    private static void requireOneForEachReport(List<?> items) {
-        if (items.size() > Roster.MAX_VALIDATORS) {
-            throw new IllegalArgumentException("no shard has " + items.size() + " reports");
-        }
-    }
 }

@@ -12,7 +12,7 @@ public sealed interface Message
                 Message.Echo,
                 OpeningMessage,
                 RecoveryMessage,
-                LaneMessage,
+                BiddingMessage,
                 LogMessage,
                 TallyMessage,
                 ResultMessage,

@@ -1,7 +1,5 @@
 package gavel.core.message;
 
-import gavel.core.recovery.Boot;
-import gavel.core.recovery.Memory;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import gavel.wire.Tag;

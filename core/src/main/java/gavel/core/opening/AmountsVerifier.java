@@ -1,8 +1,8 @@
 package gavel.core.opening;
 
-import gavel.core.Mark;
-import gavel.core.Self;
-import gavel.core.Threshold;
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;

@@ -1,7 +1,7 @@
 package gavel.core.opening;
 
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Enough;

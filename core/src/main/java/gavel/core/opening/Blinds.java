@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Scalar;

@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Open;

@@ -1,8 +1,8 @@
 package gavel.core.opening;
 
-import gavel.core.Peer;
-import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Invite;
 import gavel.core.message.OpeningMessage.Propose;
@@ -57,7 +57,7 @@ final class CombinationStore {
         this.fetcher = new Fetcher<>(
                 self,
                 FETCH_WAIT,
-                () -> Fetcher.others(self).stream()
+                () -> self.others().stream()
                         .filter(peer -> !parts.peers().isLiar(peer.validator()))
                         .toList(),
                 chunk -> new Want(parts.auction(), chunk));

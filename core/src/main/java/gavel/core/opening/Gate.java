@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.DecodedClaim;

@@ -1,7 +1,7 @@
 package gavel.core.opening;
 
-import gavel.core.Host;
-import gavel.core.Self;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;

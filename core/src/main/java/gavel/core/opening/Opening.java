@@ -1,9 +1,9 @@
 package gavel.core.opening;
 
-import gavel.core.Host.Priority;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.Store;
+import gavel.core.host.Host.Priority;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;

@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.wire.Digest;
 
 /** What the roles of one opening have in common. */

@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Release;
 import gavel.core.message.OpeningMessage.WantRelease;
 import gavel.core.opening.Jobs.Job;

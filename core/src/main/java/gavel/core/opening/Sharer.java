@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Invite;

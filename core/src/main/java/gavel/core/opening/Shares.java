@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.lane.LaneStore;
 import gavel.core.tally.Results;
 import gavel.crypto.tdh2.Ciphertext;

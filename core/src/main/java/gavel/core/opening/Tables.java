@@ -1,7 +1,7 @@
 package gavel.core.opening;
 
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;

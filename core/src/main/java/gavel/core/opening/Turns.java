@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;

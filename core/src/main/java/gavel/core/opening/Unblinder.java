@@ -1,7 +1,7 @@
 package gavel.core.opening;
 
-import gavel.core.Self;
-import gavel.core.lane.Limits;
+import gavel.core.host.Self;
+import gavel.core.lane.ShardLimits;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;
@@ -64,7 +64,7 @@ final class Unblinder {
         this.witnesses = witnesses;
         this.verifier = new AmountsVerifier(parts, onProgress);
         this.onProgress = onProgress;
-        this.mostPrepared = Limits.preparedChunksIn(self.host().heapBytes());
+        this.mostPrepared = ShardLimits.preparedChunksIn(self.host().heapBytes());
     }
 
     void prepareAtMost(int chunks) {

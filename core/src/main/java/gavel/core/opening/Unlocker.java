@@ -1,8 +1,8 @@
 package gavel.core.opening;
 
-import gavel.core.CloseTimes;
-import gavel.core.Host.Priority;
-import gavel.core.Self;
+import gavel.core.host.CloseTimes;
+import gavel.core.host.Host.Priority;
+import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Held;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;

@@ -1,7 +1,7 @@
 package gavel.core.opening;
 
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;

@@ -1,8 +1,9 @@
 package gavel.core.recovery;
 
-import gavel.core.Self;
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
+import gavel.core.message.Boot;
 import gavel.protocol.quorum.Checks;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,9 @@ final class BootTable {
                 .filter(this::isNews)
                 .toList();
         Checks checks = new Checks(self.cluster());
-        List<BooleanSupplier> verdicts =
-                news.stream().map(boot -> boot.check(self, checks)).toList();
+        List<BooleanSupplier> verdicts = news.stream()
+                .map(boot -> boot.check(self.cluster(), self.shard(), checks))
+                .toList();
         for (int i = 0; i < news.size(); i++) {
             Boot boot = news.get(i);
             if (verdicts.get(i).getAsBoolean() && isNews(boot)) {

@@ -1,13 +1,12 @@
 package gavel.core.recovery;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.fetch.Fetcher;
-import gavel.core.lane.Inheritance;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.lane.LaneStore;
 import gavel.core.message.HoldingsMessage.AskHeld;
 import gavel.core.message.HoldingsMessage.NotHeld;
+import gavel.core.repair.Inheritance;
 import gavel.protocol.lane.BatchId;
 import gavel.wire.Digest;
 import java.util.BitSet;
@@ -33,7 +32,7 @@ public final class HeldInquiry {
     /** Called a few times a second once recovery has ended, for as long as anything is owed. */
     public void ask(Digest auction, Inheritance inheritance) {
         inheritance.fetchWhatStaysOwed();
-        for (Peer peer : Fetcher.others(self)) {
+        for (Peer peer : self.others()) {
             List<BatchId> doubted =
                     inheritance.mayBeHeldBy(peer.validator()).limit(MAX_BATCHES).toList();
             if (!doubted.isEmpty() && self.liveness().alive(peer.validator())) {

@@ -1,9 +1,11 @@
 package gavel.core.recovery;
 
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
+import gavel.core.message.Boot;
+import gavel.core.message.Memory;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Part;
@@ -213,7 +215,8 @@ public final class Recovery {
     }
 
     private void register() {
-        Boot boot = Boot.of(self, self.boots().of(self.validator()) + 1);
+        int number = self.boots().of(self.validator()) + 1;
+        Boot boot = Boot.sign(self.cluster(), self.shard(), self.validator(), number, self.identity());
         boots.learn(List.of(boot));
         replies.clear();
         question = new Ask(nonce(self.host().random()), Optional.of(boot), question.part());

@@ -1,14 +1,14 @@
 package gavel.core.refill;
 
-import gavel.core.Host;
-import gavel.core.Self;
-import gavel.core.Store;
-import gavel.core.Table;
-import gavel.core.lane.CancelledLanes;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.ControlLog;
 import gavel.core.message.HoldingsMessage.LastTips;
 import gavel.core.message.LaneMessage;
+import gavel.core.repair.CancelledLanes;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;

@@ -1,11 +1,10 @@
 package gavel.core.refill;
 
-import gavel.core.Host;
-import gavel.core.Self;
-import gavel.core.fetch.Fetcher;
-import gavel.core.lane.CancelledLanes;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
 import gavel.core.message.HoldingsMessage.AskLastTips;
 import gavel.core.message.LaneMessage;
+import gavel.core.repair.CancelledLanes;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchId;
@@ -73,7 +72,7 @@ final class CancelledCopy {
     void ask() {
         self.host()
                 .send(
-                        Fetcher.others(self).stream()
+                        self.others().stream()
                                 .filter(peer -> !told.get(peer.validator()))
                                 .toList(),
                         new AskLastTips(auction));

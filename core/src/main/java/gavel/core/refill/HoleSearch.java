@@ -1,9 +1,9 @@
 package gavel.core.refill;
 
-import gavel.core.Host;
-import gavel.core.Self;
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogArchive;

@@ -1,10 +1,10 @@
 package gavel.core.refill;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogArchive;
 import gavel.core.message.LaneMessage;

@@ -1,7 +1,7 @@
 package gavel.core.refill;
 
-import gavel.core.Host;
-import gavel.core.lane.Limits;
+import gavel.core.host.Host;
+import gavel.core.lane.ShardLimits;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 
@@ -36,7 +36,7 @@ final class RefillRoom {
 
     /** Whether no other auction takes much of it. */
     boolean isFree() {
-        return most() >= Limits.entriesIn(host.heapBytes());
+        return most() >= ShardLimits.entriesIn(host.heapBytes());
     }
 
     int most() {
@@ -48,6 +48,6 @@ final class RefillRoom {
     }
 
     private int slack() {
-        return Limits.slackIn(host.heapBytes());
+        return ShardLimits.slackIn(host.heapBytes());
     }
 }

@@ -1,10 +1,10 @@
 package gavel.core.refill;
 
-import gavel.core.DeferredStep;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.lane.Lanes;
-import gavel.core.lane.Rooms;
+import gavel.core.admission.Rooms;
+import gavel.core.bidding.Lanes;
+import gavel.core.host.DeferredStep;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.lane.SharedHeap;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.OpeningMessage;
@@ -32,8 +32,8 @@ final class Reopening {
         Part(int firstOwner, int lastOwner) {
             this.firstOwner = firstOwner;
             this.lastOwner = lastOwner;
-            this.lanes =
-                    new Lanes(self, () -> auction, () -> false, _ -> 0, this, Reopening.this::onProgress, () -> {});
+            this.lanes = new Lanes(
+                    self, () -> auction, () -> false, _ -> 0, this, new Rooms(), Reopening.this::onProgress, () -> {});
             this.opening = new Opening(
                     self,
                     share,
@@ -84,11 +84,6 @@ final class Reopening {
         @Override
         public boolean isExhausted() {
             return lanes.certifiedWeight() > room.most();
-        }
-
-        @Override
-        public Rooms rooms() {
-            return new Rooms();
         }
 
         @Override

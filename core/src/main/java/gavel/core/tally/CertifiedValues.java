@@ -1,10 +1,10 @@
 package gavel.core.tally;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.ShardTree;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.ShardTree;
 import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
 import gavel.core.message.TallyMessage.Kind;

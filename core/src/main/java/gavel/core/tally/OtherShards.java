@@ -1,8 +1,8 @@
 package gavel.core.tally;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.SlotsMessage;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;

@@ -1,6 +1,6 @@
 package gavel.core.tally;
 
-import gavel.core.Host;
+import gavel.core.host.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package gavel.core.tally;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Self;
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.ResultMessage;
 import gavel.protocol.Roster;
 import gavel.protocol.tally.CertifiedResult;
@@ -78,7 +78,7 @@ public final class ResultCopier {
     public ResultCopier(Self self, Results results) {
         this.self = self;
         this.results = results;
-        this.fetcher = new Fetcher<>(self, WAIT, () -> Fetcher.others(self), part -> switch (part) {
+        this.fetcher = new Fetcher<>(self, WAIT, self::others, part -> switch (part) {
             case Part.TheResult(Digest auction) -> new ResultMessage.WantsResult(auction);
             case Part.Pages(Digest auction, int lot, int number) -> new ResultMessage.WantsPages(auction, lot, number);
         });

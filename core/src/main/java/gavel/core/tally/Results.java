@@ -1,8 +1,8 @@
 package gavel.core.tally;
 
-import gavel.core.Self;
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;

@@ -1,8 +1,8 @@
 package gavel.core.tally;
 
-import gavel.core.CloseTimes.Step;
-import gavel.core.Host;
-import gavel.core.Self;
+import gavel.core.host.CloseTimes.Step;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;

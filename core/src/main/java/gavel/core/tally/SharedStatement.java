@@ -1,6 +1,6 @@
 package gavel.core.tally;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.message.TallyMessage;
 import gavel.protocol.quorum.Ballot;
 import gavel.protocol.quorum.Certificate;

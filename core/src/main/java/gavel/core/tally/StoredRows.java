@@ -1,7 +1,7 @@
 package gavel.core.tally;
 
-import gavel.core.Store;
-import gavel.core.Table;
+import gavel.core.host.Store;
+import gavel.core.host.Table;
 import gavel.protocol.tally.ProvedPage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;

@@ -3,14 +3,14 @@ package gavel.core.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Agenda;
-import gavel.core.Host;
 import gavel.core.ManualHost;
 import gavel.core.NetworkedHost;
-import gavel.core.Peer;
 import gavel.core.Reachable;
-import gavel.core.Self;
 import gavel.core.TestCluster;
 import gavel.core.VirtualHost;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.message.LogMessage.FetchHistory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +25,7 @@ class FetcherTest {
 
     private final ManualHost host = new ManualHost();
     private final Self self = FIVE.self(1, host);
-    private final Fetcher<Long> fetcher =
-            new Fetcher<>(self, Duration.ofMillis(100), () -> Fetcher.others(self), FetchHistory::new);
+    private final Fetcher<Long> fetcher = new Fetcher<>(self, Duration.ofMillis(100), self::others, FetchHistory::new);
     private final List<Integer> takenFrom = new ArrayList<>();
 
     @Test
@@ -49,8 +48,7 @@ class FetcherTest {
         Agenda agenda = new Agenda();
         NetworkedHost timers = new NetworkedHost(agenda, new Random(1), VirtualHost.emptyDisk(), (_, _) -> {});
         Self owner = FIVE.self(1, timers);
-        Fetcher<Long> stopped =
-                new Fetcher<>(owner, Duration.ofSeconds(10), () -> Fetcher.others(owner), FetchHistory::new);
+        Fetcher<Long> stopped = new Fetcher<>(owner, Duration.ofSeconds(10), () -> owner.others(), FetchHistory::new);
         stopped.want(1L);
         stopped.drop(1L);
         agenda.runFor(Duration.ofSeconds(6));

@@ -1,27 +1,30 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.CLUSTER;
-import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.acks;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.batch;
-import static gavel.core.lane.Batches.bid;
-import static gavel.core.lane.Batches.certificate;
-import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.firstAimedAt;
-import static gavel.core.lane.Batches.ns;
-import static gavel.core.lane.Batches.recording;
-import static gavel.core.lane.Batches.stamp;
-import static gavel.core.lane.Batches.tip;
-import static gavel.core.lane.Batches.votes;
-import static gavel.core.lane.Bench.NO_BOOTS;
-import static gavel.core.lane.Bench.PEERS;
-import static gavel.core.lane.Bench.TICK_MS;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.CLUSTER;
+import static gavel.core.bidding.Batches.LANE;
+import static gavel.core.bidding.Batches.acks;
+import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.batch;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.certificate;
+import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.firstAimedAt;
+import static gavel.core.bidding.Batches.ns;
+import static gavel.core.bidding.Batches.recording;
+import static gavel.core.bidding.Batches.stamp;
+import static gavel.core.bidding.Batches.tip;
+import static gavel.core.bidding.Batches.votes;
+import static gavel.core.bidding.Bench.NO_BOOTS;
+import static gavel.core.bidding.Bench.PEERS;
+import static gavel.core.bidding.Bench.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
-import gavel.core.Peer;
+import gavel.core.bidding.Batches;
+import gavel.core.bidding.Bench;
+import gavel.core.bidding.Reply;
+import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -231,14 +234,14 @@ class AcksTest {
     void anOwnerThatNeverRecordsGetsOnlySoManyAcks() {
         List<String> said = new ArrayList<>();
         Digest parent = Digest.ZERO;
-        for (int number = 1; number <= Limits.CLAIMS_PER_OWNER + 3; number++) {
+        for (int number = 1; number <= ShardLimits.CLAIMS_PER_OWNER + 3; number++) {
             long nowMs = bench.nowMs() + 1;
             Batch next = batch(LANE, number, number - 1, parent, bid, ns(nowMs + 1), List.of());
             bench.propose(next);
             said.addAll(bench.certify(next, nowMs));
             parent = next.id().digest();
         }
-        assertThat(said).filteredOn(line -> line.startsWith("ack")).hasSize(Limits.CLAIMS_PER_OWNER);
+        assertThat(said).filteredOn(line -> line.startsWith("ack")).hasSize(ShardLimits.CLAIMS_PER_OWNER);
     }
 
     @Test

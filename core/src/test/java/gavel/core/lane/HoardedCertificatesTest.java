@@ -1,27 +1,31 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.CLOSE_MS;
-import static gavel.core.lane.Batches.CLUSTER;
-import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.bid;
-import static gavel.core.lane.Batches.certificate;
-import static gavel.core.lane.Batches.cut;
-import static gavel.core.lane.Batches.earlyCertificates;
-import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.firstAimedAt;
-import static gavel.core.lane.Batches.lane;
-import static gavel.core.lane.Batches.ns;
-import static gavel.core.lane.Batches.recording;
-import static gavel.core.lane.Batches.tip;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.CLOSE_MS;
+import static gavel.core.bidding.Batches.CLUSTER;
+import static gavel.core.bidding.Batches.LANE;
+import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.certificate;
+import static gavel.core.bidding.Batches.cut;
+import static gavel.core.bidding.Batches.earlyCertificates;
+import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.firstAimedAt;
+import static gavel.core.bidding.Batches.lane;
+import static gavel.core.bidding.Batches.ns;
+import static gavel.core.bidding.Batches.recording;
+import static gavel.core.bidding.Batches.tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
 import gavel.core.TestCluster;
-import gavel.core.Threshold;
+import gavel.core.bidding.Bench;
 import gavel.core.close.Closing;
+import gavel.core.host.Threshold;
+import gavel.core.message.CloseMessage;
+import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
+import gavel.core.repair.Inheritance;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
@@ -49,25 +53,25 @@ class HoardedCertificatesTest {
 
     @Test
     void theyCannotSwellAnOwnersReportOrKeepAnotherPeerFromItsRecord() {
-        for (int bid = 0; bid < 2 * Limits.CLAIMS_PER_OWNER; bid++) {
+        for (int bid = 0; bid < 2 * ShardLimits.CLAIMS_PER_OWNER; bid++) {
             bench.send(1, bid(0));
             bench.runWithPeers(60);
         }
         List<Batch> own = bench.ownBatches().stream()
                 .filter(batch -> batch.header().count() > 0)
                 .toList();
-        assertThat(own).hasSizeGreaterThan(Limits.CLAIMS_PER_OWNER);
+        assertThat(own).hasSizeGreaterThan(ShardLimits.CLAIMS_PER_OWNER);
         bench.lanes.onMessage(2, new LaneMessage.Certified(AUCTION, earlyCertificates(own), true));
         bench.lanes.onMessage(3, new LaneMessage.Certified(AUCTION, certificate(own.getLast(), 999), true));
         bench.runUntil(CLOSE_MS + 200);
 
         assertThat(bench.host
-                        .take(LaneMessage.Sealed.class)
+                        .take(CloseMessage.Sealed.class)
                         .getFirst()
                         .report()
                         .claims()
                         .claims())
-                .hasSizeLessThan(Limits.CLAIMS_PER_OWNER / 2)
+                .hasSizeLessThan(ShardLimits.CLAIMS_PER_OWNER / 2)
                 .contains(new Claim(new LaneId(1, 1), own.getLast().header().number(), ns(999)));
     }
 
@@ -129,7 +133,7 @@ class HoardedCertificatesTest {
         bench.report(3, cut());
         bench.report(4, cut());
         bench.run(500);
-        assertThat(bench.host.take(LaneMessage.ProposeCut.class)).isNotEmpty();
+        assertThat(bench.host.take(CloseMessage.ProposeCut.class)).isNotEmpty();
 
         assertThat(askFrom(1)).startsWith(new Stamp(3, ns(3)));
     }
@@ -157,13 +161,13 @@ class HoardedCertificatesTest {
         bench.report(1, cut());
         bench.run(1_000);
 
-        assertThat(bench.host.take(LaneMessage.ProposeCut.class))
+        assertThat(bench.host.take(CloseMessage.ProposeCut.class))
                 .isNotEmpty()
                 .allMatch(it -> it.backed().isEmpty());
         bench.backReports(isSignedFor ? new int[] {2, 3} : new int[] {2, 2});
         bench.run(1_000);
 
-        Cut latest = bench.host.take(LaneMessage.ProposeCut.class).getLast().cut();
+        Cut latest = bench.host.take(CloseMessage.ProposeCut.class).getLast().cut();
         assertThat(latest.covers(cut(tip(lane.getFirst(), 1)))).isEqualTo(isSignedFor);
         assertThat(askFrom(1)).hasSizeLessThanOrEqualTo(Lane.WINDOW);
     }
@@ -172,7 +176,7 @@ class HoardedCertificatesTest {
     void anOwnerWithManyClaimsOnItsDeadLanesTakesNoMoreEntries() {
         Replica replica = new Replica(bench.self, AUCTION, bench.heap);
         Proposer proposer = new Proposer(bench.self, replica);
-        for (int number = 1; number <= Limits.OWN_CLAIMS; number++) {
+        for (int number = 1; number <= ShardLimits.OWN_CLAIMS; number++) {
             assertThat(proposer.roomLeft()).isPositive();
             replica.claim(new Claim(new LaneId(1, 7), number, ns(number)));
         }
@@ -182,8 +186,8 @@ class HoardedCertificatesTest {
     @Test
     void theFullestHonestReportOfTheLargestClusterIsTakenAndOneCutCoversAllSuch() {
         TestCluster largest = TestCluster.of(Roster.MAX_VALIDATORS, 21, 1);
-        int points = Roster.MAX_VALIDATORS * (2 * Limits.LANES_PER_OWNER + Limits.INHERITED_CLAIMS_PER_OWNER)
-                + Limits.OWN_CLAIMS;
+        int points = Roster.MAX_VALIDATORS * (2 * ShardLimits.LANES_PER_OWNER + ShardLimits.INHERITED_CLAIMS_PER_OWNER)
+                + ShardLimits.OWN_CLAIMS;
         Cut claims = new Cut(IntStream.rangeClosed(1, points)
                 .mapToObj(number -> new Tip(LANE, number, Digest.ZERO, number))
                 .toList());
@@ -191,7 +195,7 @@ class HoardedCertificatesTest {
 
         closing.onSealed(2, new Report(claims, largest.vote(2, Report.statement(AUCTION, claims), 0)));
         assertThat(closing.hasSealed(2)).isTrue();
-        assertThat(Roster.MAX_VALIDATORS * Limits.pointsInAReport(Roster.MAX_VALIDATORS))
+        assertThat(Roster.MAX_VALIDATORS * ShardLimits.pointsInAReport(Roster.MAX_VALIDATORS))
                 .isLessThan(Cut.MAX_POINTS);
     }
 
@@ -201,19 +205,19 @@ class HoardedCertificatesTest {
         List<Batch> batches = new ArrayList<>();
         for (int owner = 1; owner <= CLUSTER.size(); owner++) {
             for (int boot = 1; boot <= 2; boot++) {
-                batches.addAll(lane(new LaneId(owner, boot), Limits.CLAIMS_PER_OWNER));
+                batches.addAll(lane(new LaneId(owner, boot), ShardLimits.CLAIMS_PER_OWNER));
             }
         }
         batches.forEach(batch -> claims.add(
                 new Claim(batch.id().lane(), batch.id().number(), ns(batch.id().number()))));
         Inheritance inheritance = bench.restarted(
-                        Map.of(2, new Inheritance.Memory(earlyCertificates(batches), claims, List.of(), 0)))
+                        Map.of(2, new LaneMemory(earlyCertificates(batches), claims, List.of(), 0)))
                 .lanes
                 .inheritance();
 
         List<Claim> told = new ArrayList<>();
         for (int first = 1; first <= CLUSTER.size(); first = inheritance.lastOwnerInOneMessage(first) + 1) {
-            Inheritance.Memory part = inheritance.memory(first, inheritance.lastOwnerInOneMessage(first));
+            LaneMemory part = inheritance.memory(first, inheritance.lastOwnerInOneMessage(first));
             assertThat(part.certificates().quorums()).hasSizeLessThanOrEqualTo(IN_A_MESSAGE);
             told.addAll(part.claims());
         }

@@ -1,13 +1,15 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.bid;
-import static gavel.core.lane.Batches.certificate;
-import static gavel.core.lane.Batches.first;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.certificate;
+import static gavel.core.bidding.Batches.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Threshold;
+import gavel.core.bidding.Bench;
+import gavel.core.bidding.Reply;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;

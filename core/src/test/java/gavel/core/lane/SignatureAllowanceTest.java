@@ -1,13 +1,15 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.bid;
-import static gavel.core.lane.Batches.certificate;
-import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.votes;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.certificate;
+import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.votes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Bench;
+import gavel.core.host.SignatureAllowance;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.LaneId;

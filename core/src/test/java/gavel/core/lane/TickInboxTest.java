@@ -1,11 +1,12 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.votes;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.LANE;
+import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.votes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Bench;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;

@@ -1,24 +1,25 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.ACCOUNT;
-import static gavel.core.lane.Batches.ALL;
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.CLOSE_MS;
-import static gavel.core.lane.Batches.CLUSTER;
-import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.batch;
-import static gavel.core.lane.Batches.bid;
-import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.ns;
-import static gavel.core.lane.Batches.recording;
-import static gavel.core.lane.Batches.times;
-import static gavel.core.lane.Batches.tip;
-import static gavel.core.lane.Batches.votes;
-import static gavel.core.lane.Bench.NO_BOOTS;
-import static gavel.core.lane.Bench.TICK_MS;
+import static gavel.core.bidding.Batches.ACCOUNT;
+import static gavel.core.bidding.Batches.ALL;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.CLOSE_MS;
+import static gavel.core.bidding.Batches.CLUSTER;
+import static gavel.core.bidding.Batches.LANE;
+import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.batch;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.ns;
+import static gavel.core.bidding.Batches.recording;
+import static gavel.core.bidding.Batches.times;
+import static gavel.core.bidding.Batches.tip;
+import static gavel.core.bidding.Batches.votes;
+import static gavel.core.bidding.Bench.NO_BOOTS;
+import static gavel.core.bidding.Bench.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Bench;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -218,7 +219,7 @@ class VotesTest {
     @Test
     void holdsOnlySoManyOfAnOwnersEntriesWithoutACertificate() {
         Entries full = times(BatchHeader.MAX_ENTRIES, bid(1));
-        int most = Limits.UNCERTIFIED_PER_OWNER / full.count();
+        int most = ShardLimits.UNCERTIFIED_PER_OWNER / full.count();
         Batch[] chain = Stream.iterate(first(full), below -> after(below, full))
                 .limit(most + 2L)
                 .toArray(Batch[]::new);
@@ -227,7 +228,8 @@ class VotesTest {
 
     @Test
     void anOwnersEntriesAndEvenItsEmptyBatchesEndAtItsPartOfTheShardAndOthersGoOn() {
-        Batch nearlyAll = batch(LANE, 1, Limits.entriesPerOwner(bench.self) - 5, Digest.ZERO, bid(1), 0, List.of());
+        Batch nearlyAll =
+                batch(LANE, 1, ShardLimits.entriesPerOwner(bench.self) - 5, Digest.ZERO, bid(1), 0, List.of());
         bench.propose(nearlyAll);
         bench.certify(nearlyAll, 5);
         assertThat(bench.propose(after(nearlyAll, times(3, bid(1))))).isEmpty();
@@ -247,15 +249,15 @@ class VotesTest {
 
     @Test
     void whatAnOwnerHasInOtherAuctionsCountsAgainstItsPart() {
-        bench.takenElsewhere = owner -> owner == 2 ? Limits.entriesPerOwner(bench.self) - 1 : 0;
+        bench.takenElsewhere = owner -> owner == 2 ? ShardLimits.entriesPerOwner(bench.self) - 1 : 0;
         assertThat(bench.propose(one, first(new LaneId(3, 1), bid(1)))).containsExactly("vote 3.1#1");
     }
 
     @Test
     void capsAnOwnersLanes() {
-        for (int boot = 1; boot <= Limits.LANES_PER_OWNER + 1; boot++) {
+        for (int boot = 1; boot <= ShardLimits.LANES_PER_OWNER + 1; boot++) {
             assertThat(bench.propose(first(new LaneId(2, boot), one.entries())))
-                    .hasSize(boot <= Limits.LANES_PER_OWNER ? 1 : 0);
+                    .hasSize(boot <= ShardLimits.LANES_PER_OWNER ? 1 : 0);
         }
     }
 }

@@ -1,16 +1,17 @@
 package gavel.core.lane;
 
-import static gavel.core.lane.Batches.AUCTION;
-import static gavel.core.lane.Batches.LANE;
-import static gavel.core.lane.Batches.after;
-import static gavel.core.lane.Batches.bid;
-import static gavel.core.lane.Batches.first;
-import static gavel.core.lane.Batches.forged;
-import static gavel.core.lane.Batches.stamp;
-import static gavel.core.lane.Batches.times;
+import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.LANE;
+import static gavel.core.bidding.Batches.after;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.forged;
+import static gavel.core.bidding.Batches.stamp;
+import static gavel.core.bidding.Batches.times;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Threshold;
+import gavel.core.bidding.Bench;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;

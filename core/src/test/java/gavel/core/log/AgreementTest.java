@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import gavel.core.LogNet;
-import gavel.core.Peer;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
+import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Propose;
 import gavel.core.message.LogMessage.Voted;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.core.LogNet;
-import gavel.core.Peer;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Account;

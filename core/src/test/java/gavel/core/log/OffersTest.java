@@ -3,8 +3,8 @@ package gavel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
-import gavel.core.Peer;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
 import gavel.wire.Digest;
 import java.util.HashSet;
 import java.util.List;

@@ -3,8 +3,8 @@ package gavel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.LogNet;
-import gavel.core.Peer;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;

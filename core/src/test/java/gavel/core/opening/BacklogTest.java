@@ -4,7 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Host;
+import gavel.core.host.Host;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.opening.Jobs.Step;
 import java.time.Duration;

@@ -3,10 +3,10 @@ package gavel.core.opening;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Agenda;
-import gavel.core.Liveness;
 import gavel.core.NetworkedHost;
-import gavel.core.Peer;
-import gavel.core.Self;
+import gavel.core.host.Liveness;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;

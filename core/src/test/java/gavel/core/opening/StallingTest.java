@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Confirm;

@@ -3,10 +3,12 @@ package gavel.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
-import gavel.core.Peer;
-import gavel.core.Self;
 import gavel.core.TestCluster;
-import gavel.core.log.LogMemory;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.message.Boot;
+import gavel.core.message.LogMemory;
+import gavel.core.message.Memory;
 import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Part;
 import gavel.core.message.RecoveryMessage.Tell;
@@ -28,7 +30,8 @@ class RecoveryTest {
     private final Recovery recovery = new Recovery(self, (_, _) -> NOTHING, heard::add);
 
     private static Boot boot(int validator, int number) {
-        return Boot.of(ALL.self(validator, new ManualHost()), number);
+        Self signer = ALL.self(validator, new ManualHost());
+        return Boot.sign(signer.cluster(), signer.shard(), signer.validator(), number, signer.identity());
     }
 
     private Ask question() {

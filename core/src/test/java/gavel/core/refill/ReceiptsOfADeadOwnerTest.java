@@ -2,9 +2,9 @@ package gavel.core.refill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.lane.Sender;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
+import gavel.core.receipt.Sender;
 import gavel.protocol.api.Answers;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.LaneId;

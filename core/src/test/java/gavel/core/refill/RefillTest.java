@@ -3,10 +3,10 @@ package gavel.core.refill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
-import gavel.core.Self;
-import gavel.core.Table;
 import gavel.core.TestCluster;
-import gavel.core.lane.Limits;
+import gavel.core.host.Self;
+import gavel.core.host.Table;
+import gavel.core.lane.ShardLimits;
 import gavel.core.log.ControlLog;
 import gavel.core.message.RefillMessage;
 import gavel.core.opening.Opening;
@@ -60,7 +60,7 @@ class RefillTest {
                 log,
                 new ResultCopier(self, new Results(self)),
                 _ -> false,
-                () -> Limits.ENTRIES_PER_SHARD);
+                () -> ShardLimits.ENTRIES_PER_SHARD);
     }
 
     @Test

@@ -2,7 +2,7 @@ package gavel.core.refill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.lane.Sender;
+import gavel.core.receipt.Sender;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;

@@ -2,7 +2,7 @@ package gavel.core.refill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Liveness;
+import gavel.core.host.Liveness;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.RefillMessage;

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Agenda;
 import gavel.core.NetworkedHost;
-import gavel.core.Peer;
-import gavel.core.Table;
 import gavel.core.TestCluster;
 import gavel.core.Validator;
 import gavel.core.VirtualHost;
+import gavel.core.host.Peer;
+import gavel.core.host.Table;
 import gavel.core.lane.LaneStore;
-import gavel.core.lane.Sender;
 import gavel.core.message.Message;
+import gavel.core.receipt.Sender;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

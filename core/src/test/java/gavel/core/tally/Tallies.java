@@ -3,9 +3,9 @@ package gavel.core.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
-import gavel.core.Peer;
-import gavel.core.Self;
 import gavel.core.TestCluster;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.Message;
 import gavel.core.message.ResultMessage;

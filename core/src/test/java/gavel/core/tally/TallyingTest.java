@@ -3,7 +3,7 @@ package gavel.core.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.ResultMessage;
 import gavel.core.message.SlotsMessage;
 import gavel.core.message.TallyMessage;

@@ -1,6 +1,6 @@
 package gavel.node.api;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.protocol.Listing;
 import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;

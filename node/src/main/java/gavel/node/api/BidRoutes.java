@@ -1,6 +1,6 @@
 package gavel.node.api;
 
-import gavel.core.lane.Sender;
+import gavel.core.receipt.Sender;
 import gavel.node.net.FairQueue;
 import gavel.node.net.Incoming;
 import gavel.protocol.api.Answers;

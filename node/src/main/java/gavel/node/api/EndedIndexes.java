@@ -1,9 +1,9 @@
 package gavel.node.api;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
-import gavel.core.lane.Limits;
+import gavel.core.lane.ShardLimits;
 import gavel.core.refill.Refill;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
@@ -14,7 +14,7 @@ import java.util.SequencedMap;
  * read every cancelled listing of a postponed auction, so they are bounded by size and not by number. For one thread.
  */
 final class EndedIndexes {
-    private static final int MOST_ENTRIES = 2 * Limits.ENTRIES_PER_SHARD;
+    private static final int MOST_ENTRIES = 2 * ShardLimits.ENTRIES_PER_SHARD;
 
     /** So that empty ones are not kept without end. */
     private static final int LEAST_WEIGHT = 10_000;

@@ -1,6 +1,6 @@
 package gavel.node.api;
 
-import gavel.core.Self;
+import gavel.core.host.Self;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;

@@ -1,8 +1,8 @@
 package gavel.node.host;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Store;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Store;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.Network;

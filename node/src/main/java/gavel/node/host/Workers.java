@@ -1,6 +1,6 @@
 package gavel.node.host;
 
-import gavel.core.Host.Priority;
+import gavel.core.host.Host.Priority;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package gavel.node.keys;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.dkg.Outcome;
 import gavel.crypto.dkg.Signed;

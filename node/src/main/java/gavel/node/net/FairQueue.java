@@ -1,6 +1,6 @@
 package gavel.node.net;
 
-import gavel.core.lane.RoundRobin;
+import gavel.core.admission.RoundRobin;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package gavel.node.net;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.file.PinnedTrust;
 import gavel.wire.Digest;
 import gavel.wire.Wire;

@@ -1,6 +1,6 @@
 package gavel.node.net;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.Roster;
 import gavel.protocol.file.PinnedTrust;
 import io.vertx.core.Context;

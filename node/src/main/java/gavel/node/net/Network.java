@@ -1,6 +1,6 @@
 package gavel.node.net;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;

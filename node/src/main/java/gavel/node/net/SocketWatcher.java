@@ -1,6 +1,6 @@
 package gavel.node.net;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import io.netty.channel.Channel;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package gavel.node.net;
 
 import gavel.client.net.Addresses;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.Roster;
 import gavel.protocol.file.PinnedTrust;
 import io.netty.bootstrap.Bootstrap;

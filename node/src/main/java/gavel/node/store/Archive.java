@@ -1,6 +1,6 @@
 package gavel.node.store;
 
-import gavel.core.Table;
+import gavel.core.host.Table;
 import gavel.core.refill.Refill;
 import gavel.node.store.Database.Change;
 import gavel.protocol.file.DurableFiles;

@@ -1,7 +1,7 @@
 package gavel.node.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;

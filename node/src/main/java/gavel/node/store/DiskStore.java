@@ -1,6 +1,6 @@
 package gavel.node.store;
 
-import gavel.core.Store;
+import gavel.core.host.Store;
 import gavel.node.store.Database.Change;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

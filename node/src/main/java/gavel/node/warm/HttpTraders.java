@@ -1,6 +1,6 @@
 package gavel.node.warm;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.net.HttpDialer;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;

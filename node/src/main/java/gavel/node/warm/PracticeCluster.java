@@ -1,7 +1,7 @@
 package gavel.node.warm;
 
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.dkg.Outcome.Done;
 import gavel.crypto.sign.SigningKey;

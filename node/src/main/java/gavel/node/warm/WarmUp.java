@@ -1,6 +1,6 @@
 package gavel.node.warm;
 
-import gavel.core.Host;
+import gavel.core.host.Host;
 import gavel.crypto.group.Group;
 import gavel.node.Seat;
 import gavel.node.host.Niceness;

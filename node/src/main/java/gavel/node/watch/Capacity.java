@@ -1,6 +1,6 @@
 package gavel.node.watch;
 
-import gavel.core.lane.Limits;
+import gavel.core.lane.ShardLimits;
 
 /**
  * How a process's machine compares with the limit of a shard.
@@ -16,10 +16,10 @@ public record Capacity(int entries, int cores) {
 
     static Capacity ofThisProcess() {
         Runtime jvm = Runtime.getRuntime();
-        return new Capacity(Limits.entriesIn(jvm.maxMemory()), jvm.availableProcessors());
+        return new Capacity(ShardLimits.entriesIn(jvm.maxMemory()), jvm.availableProcessors());
     }
 
     public boolean suffices() {
-        return entries >= Limits.ENTRIES_PER_SHARD && cores >= CORES_NEEDED;
+        return entries >= ShardLimits.ENTRIES_PER_SHARD && cores >= CORES_NEEDED;
     }
 }

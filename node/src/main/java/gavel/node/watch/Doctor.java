@@ -1,8 +1,8 @@
 package gavel.node.watch;
 
 import com.sun.management.OperatingSystemMXBean;
-import gavel.core.Peer;
-import gavel.core.lane.Limits;
+import gavel.core.host.Peer;
+import gavel.core.lane.ShardLimits;
 import gavel.node.Jvm;
 import gavel.node.NodeConfig;
 import gavel.node.Release;
@@ -185,12 +185,12 @@ public final class Doctor {
                 "it has %.1f GiB of memory and %d cores; a full shard of %,d entries needs 4 GB, and %d cores to open in 15 s",
                 (double) memory / GIB,
                 cores,
-                Limits.ENTRIES_PER_SHARD,
+                ShardLimits.ENTRIES_PER_SHARD,
                 Capacity.CORES_NEEDED);
     }
 
     private void checkHeap(Capacity capacity) {
-        if (capacity.entries() >= Limits.ENTRIES_PER_SHARD) {
+        if (capacity.entries() >= ShardLimits.ENTRIES_PER_SHARD) {
             find("heap", Level.OK, "it holds a full shard");
         } else {
             find(
@@ -198,7 +198,7 @@ public final class Doctor {
                     Level.WARN,
                     "it holds %,d of a shard's %,d entries, and may run out if its peers take more; give it -Xmx2800m",
                     capacity.entries(),
-                    Limits.ENTRIES_PER_SHARD);
+                    ShardLimits.ENTRIES_PER_SHARD);
         }
     }
 
@@ -251,7 +251,7 @@ public final class Doctor {
                 .map(member -> member.endpoints().getFirst().host())
                 .distinct()
                 .count();
-        return hosts == 1 && health.capacity().entries() < Limits.entriesIn(Warmth.LEAST_HEAP_BYTES);
+        return hosts == 1 && health.capacity().entries() < ShardLimits.entriesIn(Warmth.LEAST_HEAP_BYTES);
     }
 
     private void checkPeers(Probe own, List<Probe> others) {

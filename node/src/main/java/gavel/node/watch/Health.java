@@ -1,8 +1,8 @@
 package gavel.node.watch;
 
-import gavel.core.Liveness;
-import gavel.core.Self;
 import gavel.core.Validator;
+import gavel.core.host.Liveness;
+import gavel.core.host.Self;
 import gavel.node.Release;
 import gavel.node.net.Greeting;
 import gavel.node.net.Network;

@@ -1,7 +1,7 @@
 package gavel.node.watch;
 
-import gavel.core.CloseTimes;
-import gavel.core.Host.Priority;
+import gavel.core.host.CloseTimes;
+import gavel.core.host.Host.Priority;
 import gavel.crypto.group.Group;
 import gavel.node.host.Workers;
 import gavel.node.net.Network;

@@ -1,8 +1,8 @@
 package gavel.node.watch;
 
-import gavel.core.CloseTimes;
-import gavel.core.Peer;
 import gavel.core.Validator;
+import gavel.core.host.CloseTimes;
+import gavel.core.host.Peer;
 import gavel.node.host.CoreThread;
 import gavel.node.host.ProcessHost;
 import gavel.node.net.Network;

@@ -1,6 +1,6 @@
 package gavel.node.watch;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.host.ProcessHost;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;

@@ -1,8 +1,8 @@
 package gavel.node.watch;
 
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.ShardTree;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.ShardTree;
 import gavel.core.message.Message;
 import java.time.Duration;
 import java.util.List;

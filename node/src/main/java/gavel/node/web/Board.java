@@ -1,6 +1,6 @@
 package gavel.node.web;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.net.Unread;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Network;
 import gavel.client.Times;
-import gavel.core.Host;
-import gavel.core.lane.Limits;
+import gavel.core.host.Host;
+import gavel.core.lane.ShardLimits;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
@@ -100,9 +100,12 @@ class WatchingTest {
     @Test
     void theMachineAndTheHeapAreMeasuredAgainstAFullShard() {
         assertThat(Doctor.examine(roster.config(1))).extracting(Finding::check).contains("machine", "heap");
-        assertThat(new Capacity(Limits.entriesIn(2_800L << 20), 4).suffices()).isTrue();
-        assertThat(new Capacity(Limits.entriesIn(2_600L << 20), 4).suffices()).isFalse();
-        assertThat(new Capacity(Limits.entriesIn(8_000L << 20), 2).suffices()).isFalse();
+        assertThat(new Capacity(ShardLimits.entriesIn(2_800L << 20), 4).suffices())
+                .isTrue();
+        assertThat(new Capacity(ShardLimits.entriesIn(2_600L << 20), 4).suffices())
+                .isFalse();
+        assertThat(new Capacity(ShardLimits.entriesIn(8_000L << 20), 2).suffices())
+                .isFalse();
     }
 
     @Test

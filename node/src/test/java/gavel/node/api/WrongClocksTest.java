@@ -9,7 +9,7 @@ import gavel.client.FoundEntries;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Times;
-import gavel.core.Host;
+import gavel.core.host.Host;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;

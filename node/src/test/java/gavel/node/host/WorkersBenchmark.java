@@ -1,6 +1,6 @@
 package gavel.node.host;
 
-import gavel.core.Host.Priority;
+import gavel.core.host.Host.Priority;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

@@ -3,7 +3,7 @@ package gavel.node.host;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Host.Priority;
+import gavel.core.host.Host.Priority;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.net.Frames;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import java.io.ByteArrayOutputStream;

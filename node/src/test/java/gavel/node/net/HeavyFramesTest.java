@@ -4,9 +4,9 @@ import static gavel.node.LocalRoster.await;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Host;
-import gavel.core.Peer;
-import gavel.core.Threshold;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.host.Threshold;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.TallyMessage;

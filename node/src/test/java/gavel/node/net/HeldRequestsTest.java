@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.net.Frames;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import io.vertx.core.Handler;

@@ -3,7 +3,7 @@ package gavel.node.net;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import io.vertx.core.Future;

@@ -1,6 +1,6 @@
 package gavel.node.net;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

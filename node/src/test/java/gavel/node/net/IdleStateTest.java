@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.net.Frames;
-import gavel.core.Peer;
-import gavel.core.lane.Limits;
+import gavel.core.host.Peer;
+import gavel.core.lane.ShardLimits;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import io.netty.handler.ssl.SslHandler;
@@ -134,7 +134,7 @@ class IdleStateTest {
     @Test
     void allThatClientsCanHoldFitsBesideAFullShard() {
         long heapBytes = 2_800L << 20;
-        long takenBytes = Limits.heapBytesOf(Limits.ENTRIES_PER_SHARD);
+        long takenBytes = ShardLimits.heapBytesOf(ShardLimits.ENTRIES_PER_SHARD);
         HttpsServer.Bounds bounds = HttpsServer.Bounds.beside(takenBytes, heapBytes);
 
         assertThat((9 << 10) * (bounds.connections() - bounds.httpConnections())

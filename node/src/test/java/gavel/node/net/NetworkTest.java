@@ -4,7 +4,7 @@ import static gavel.node.LocalRoster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.node.LocalRoster;
 import gavel.node.host.CoreThread;

@@ -4,7 +4,7 @@ import static gavel.node.LocalRoster.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import io.vertx.core.buffer.Buffer;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.core.Peer;
-import gavel.core.Table;
+import gavel.core.host.Peer;
+import gavel.core.host.Table;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Network;
 import gavel.client.Times;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.Node;
 import gavel.node.watch.Probe;
 import gavel.node.watch.Warmth;

@@ -2,7 +2,7 @@ package gavel.node.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
 import gavel.node.net.HttpsServer;
 import gavel.node.net.Site;

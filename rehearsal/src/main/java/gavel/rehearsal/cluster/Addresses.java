@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.Roster.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;

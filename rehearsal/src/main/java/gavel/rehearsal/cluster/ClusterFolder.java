@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;

@@ -1,7 +1,7 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.keys.KeyCeremony;

@@ -1,7 +1,7 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.rehearsal.lies.ForwardingHost;
 import java.util.List;

@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.Jvm;
 import gavel.node.NodeConfig;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.node.net.SocketWatcher;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;

@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.rehearsal.cluster.RehearsedValidator.Mode;
 import gavel.rehearsal.load.DayClock;
 import gavel.rehearsal.record.Usage;

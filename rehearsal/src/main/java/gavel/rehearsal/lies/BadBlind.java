@@ -1,6 +1,6 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.crypto.group.Scalar;

@@ -1,6 +1,6 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;

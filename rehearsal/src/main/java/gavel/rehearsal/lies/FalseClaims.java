@@ -1,7 +1,7 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
-import gavel.core.lane.Inheritance;
+import gavel.core.host.Peer;
+import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.RecoveryMessage;
@@ -44,7 +44,7 @@ final class FalseClaims implements Deceit {
         onward.accept(
                 to,
                 message instanceof RecoveryMessage.Tell
-                        ? (Message) Records.rewrite(message, Inheritance.Memory.class, this::falsify)
+                        ? (Message) Records.rewrite(message, LaneMemory.class, this::falsify)
                         : message);
     }
 
@@ -56,7 +56,7 @@ final class FalseClaims implements Deceit {
         }
     }
 
-    private Inheritance.Memory falsify(Inheritance.Memory memory) {
+    private LaneMemory falsify(LaneMemory memory) {
         List<Claim> claims = new ArrayList<>();
         for (BatchCertificate certificate : memory.certificates().certificates(forger.cluster())) {
             for (int left = 4; left > 0; left--) {
@@ -70,6 +70,6 @@ final class FalseClaims implements Deceit {
                 }
             }
         }
-        return new Inheritance.Memory(memory.certificates(), claims, memory.promises(), Long.MAX_VALUE);
+        return new LaneMemory(memory.certificates(), claims, memory.promises(), Long.MAX_VALUE);
     }
 }

@@ -1,6 +1,7 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -44,7 +45,7 @@ final class FalseCuts implements Deceit {
 
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
-        if (!(message instanceof LaneMessage.Sealed || message instanceof LaneMessage.ProposeCut)) {
+        if (!(message instanceof CloseMessage.Sealed || message instanceof CloseMessage.ProposeCut)) {
             onward.accept(to, message);
         }
     }
@@ -57,14 +58,14 @@ final class FalseCuts implements Deceit {
         switch (message) {
             case LaneMessage.Tick tick ->
                 tick.batch().ifPresent(batch -> latestBatches.put(tick.auction(), batch.id()));
-            case LaneMessage.Sealed(var auction, var report)
+            case CloseMessage.Sealed(var auction, var report)
             when !report.claims().equals(NOTHING) -> onReport(auction, from, report.claims());
-            case LaneMessage.ProposeCut(var auction, var cut, var _) -> {
+            case CloseMessage.ProposeCut(var auction, var cut, var _) -> {
                 Digest statement = CutProof.statement(auction, cut);
                 forger.host()
-                        .send(List.of(from), new LaneMessage.AttestCut(auction, statement, forger.vote(statement)));
+                        .send(List.of(from), new CloseMessage.AttestCut(auction, statement, forger.vote(statement)));
             }
-            case LaneMessage.AttestCut attested -> onAttested(from, attested);
+            case CloseMessage.AttestCut attested -> onAttested(from, attested);
             default -> {}
         }
     }
@@ -74,7 +75,7 @@ final class FalseCuts implements Deceit {
         known.put(from.validator(), claims);
         Cluster cluster = forger.cluster();
         if (known.size() == 1 || forger.random().nextInt(cluster.size()) < 4) {
-            forger.broadcast(new LaneMessage.Sealed(
+            forger.broadcast(new CloseMessage.Sealed(
                     auction, new Report(NOTHING, forger.vote(Report.statement(auction, NOTHING)))));
             List<Cut> chosen = forger.shard().stream()
                     .map(peer -> known.get(peer.validator()))
@@ -119,10 +120,10 @@ final class FalseCuts implements Deceit {
         Ballot ballot = new Ballot(forger.cluster(), forger.peer().shard(), statement);
         var _ = ballot.add(forger.peer().validator(), forger.vote(statement));
         proposals.putIfAbsent(statement, new Proposal(cut, ballot));
-        forger.broadcast(new LaneMessage.ProposeCut(auction, cut));
+        forger.broadcast(new CloseMessage.ProposeCut(auction, cut));
     }
 
-    private void onAttested(Peer from, LaneMessage.AttestCut attested) {
+    private void onAttested(Peer from, CloseMessage.AttestCut attested) {
         Proposal proposal = proposals.get(attested.statement());
         if (proposal != null) {
             proposal.ballot().add(from.validator(), attested.vote()).ifPresent(certificate -> {

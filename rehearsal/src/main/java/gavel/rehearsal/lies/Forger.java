@@ -1,7 +1,7 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;

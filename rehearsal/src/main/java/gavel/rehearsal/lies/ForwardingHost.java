@@ -1,8 +1,8 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Host;
-import gavel.core.Store;
-import gavel.core.Threshold;
+import gavel.core.host.Host;
+import gavel.core.host.Store;
+import gavel.core.host.Threshold;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

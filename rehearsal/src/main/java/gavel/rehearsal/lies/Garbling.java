@@ -1,6 +1,7 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -65,8 +66,8 @@ final class Garbling implements Deceit {
                                         forger.vote(votes.batches().statement(tick.auction()))))
                                 .toList(),
                         tick.acks());
-            case LaneMessage.Sealed(var auction, Report(var claims, var _)) ->
-                new LaneMessage.Sealed(auction, new Report(claims, forger.vote(Report.statement(auction, claims))));
+            case CloseMessage.Sealed(var auction, Report(var claims, var _)) ->
+                new CloseMessage.Sealed(auction, new Report(claims, forger.vote(Report.statement(auction, claims))));
             case LogMessage.Wished(ViewProof.Wish(long view, var _)) ->
                 new LogMessage.Wished(new ViewProof.Wish(view, forger.vote(ViewProof.Wish.statement(view))));
             case Message mutant -> mutant;

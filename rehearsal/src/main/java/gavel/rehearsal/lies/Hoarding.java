@@ -1,7 +1,8 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
-import gavel.core.Threshold;
+import gavel.core.host.Peer;
+import gavel.core.host.Threshold;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -84,7 +85,7 @@ final class Hoarding implements Deceit {
     @Override
     public void send(List<Peer> to, Message message, BiConsumer<List<Peer>, Message> onward) {
         overhear(message);
-        if (!(message instanceof LaneMessage.Sealed)) {
+        if (!(message instanceof CloseMessage.Sealed)) {
             onward.accept(to, message);
         }
     }

@@ -1,11 +1,12 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
-import gavel.core.log.LogMemory;
+import gavel.core.host.Peer;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMemory;
+import gavel.core.message.Memory;
 import gavel.core.message.Message;
 import gavel.core.message.RecoveryMessage;
-import gavel.core.recovery.Memory;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.Report;
 import gavel.protocol.lane.CertificateBundle;
@@ -22,11 +23,11 @@ record Omission(Forger forger) implements Deceit {
         onward.accept(
                 to,
                 switch (message) {
-                    case LaneMessage.Sealed(var auction, var _) ->
-                        new LaneMessage.Sealed(
+                    case CloseMessage.Sealed(var auction, var _) ->
+                        new CloseMessage.Sealed(
                                 auction, new Report(NOTHING, forger.vote(Report.statement(auction, NOTHING))));
-                    case LaneMessage.ProposeCut(var auction, var _, var _) ->
-                        new LaneMessage.ProposeCut(auction, NOTHING);
+                    case CloseMessage.ProposeCut(var auction, var _, var _) ->
+                        new CloseMessage.ProposeCut(auction, NOTHING);
                     case LaneMessage.Certified(var auction, var _, var _) ->
                         new LaneMessage.Certified(auction, CertificateBundle.EMPTY, false);
                     case LaneMessage.Batches(var auction, var asked, var _) ->

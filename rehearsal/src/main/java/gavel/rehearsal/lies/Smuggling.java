@@ -1,6 +1,6 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.protocol.api.Reason;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Smuggling implements Deceit {
     /** The core must have no hook for a liar, so its verdicts on arriving entries are read by name. */
-    private static final String VERDICT = "gavel.core.lane.EntryQueue$Verdict";
+    private static final String VERDICT = "gavel.core.admission.EntryQueue$Verdict";
 
     private final Forger forger;
     private @Nullable SmugglersLane lane;

@@ -1,7 +1,7 @@
 package gavel.rehearsal.lies;
 
-import gavel.core.Peer;
-import gavel.core.message.LaneMessage;
+import gavel.core.host.Peer;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
@@ -50,7 +50,7 @@ final class TakingTurns implements Deceit {
         Forger.proposed(message)
                 .map(Batch::header)
                 .ifPresent(header -> lengths.merge(header.lane(), Math.min(header.end(), LONGEST_LANE), Math::max));
-        if (message instanceof LaneMessage.Sealed sealed && closed.add(sealed.auction())) {
+        if (message instanceof CloseMessage.Sealed sealed && closed.add(sealed.auction())) {
             forger.host().after(TURN.multipliedBy(place), () -> takeTurn(sealed));
         }
     }
@@ -70,7 +70,7 @@ final class TakingTurns implements Deceit {
         }
     }
 
-    private void takeTurn(LaneMessage.Sealed sealed) {
+    private void takeTurn(CloseMessage.Sealed sealed) {
         Optional.ofNullable(blinds.get(sealed.auction())).ifPresent(forger::broadcast);
         Stream<ChunkId> ofLanes = sealed.report().claims().tips().stream()
                 .flatMap(

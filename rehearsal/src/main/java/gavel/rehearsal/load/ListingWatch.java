@@ -1,6 +1,6 @@
 package gavel.rehearsal.load;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.protocol.api.Status;
 import java.time.Duration;
 import java.util.Optional;

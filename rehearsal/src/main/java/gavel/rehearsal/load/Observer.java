@@ -3,7 +3,7 @@ package gavel.rehearsal.load;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Network;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;

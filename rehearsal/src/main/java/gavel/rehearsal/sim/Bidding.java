@@ -6,8 +6,8 @@ import static gavel.rehearsal.sim.world.Agenda.MS;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
-import gavel.core.lane.Request;
-import gavel.core.lane.Sender;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
@@ -217,7 +217,7 @@ final class Bidding implements SimulatedClient.Front {
                 take(door, bid, answers.receipt(acknowledged));
             } else {
                 agenda.tell(Detail.MESSAGES, () -> door + " answers " + bid + ": " + answer);
-                if (answer.equals(Request.refusal(Reason.CLOSED))
+                if (answer.equals(ClientRequest.refusal(Reason.CLOSED))
                         && fleet.liar(door).isEmpty()) {
                     auction.refuseAsLate(bid);
                 }

@@ -5,8 +5,8 @@ import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_COME_IN_TIME;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
-import gavel.core.Threshold;
-import gavel.core.lane.Sender;
+import gavel.core.host.Threshold;
+import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
 import gavel.protocol.lane.Receipt;

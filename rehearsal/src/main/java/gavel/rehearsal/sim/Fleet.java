@@ -1,8 +1,8 @@
 package gavel.rehearsal.sim;
 
-import gavel.core.Host;
-import gavel.core.Peer;
 import gavel.core.Validator;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.rehearsal.lies.Cabal;
 import gavel.rehearsal.lies.Liar;

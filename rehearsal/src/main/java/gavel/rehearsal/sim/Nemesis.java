@@ -2,7 +2,7 @@ package gavel.rehearsal.sim;
 
 import static gavel.rehearsal.sim.world.Agenda.MS;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.protocol.close.Report;

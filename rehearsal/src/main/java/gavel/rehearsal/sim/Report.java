@@ -1,6 +1,6 @@
 package gavel.rehearsal.sim;
 
-import gavel.core.Mark;
+import gavel.core.host.Mark;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.check.Violation;
 import java.util.Optional;

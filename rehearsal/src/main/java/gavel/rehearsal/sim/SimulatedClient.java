@@ -9,7 +9,7 @@ import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
 import gavel.client.policy.Upkeep;
 import gavel.core.Validator;
-import gavel.core.lane.Sender;
+import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;

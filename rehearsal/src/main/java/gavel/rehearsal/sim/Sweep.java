@@ -1,6 +1,6 @@
 package gavel.rehearsal.sim;
 
-import gavel.core.Mark;
+import gavel.core.host.Mark;
 import gavel.crypto.group.Group;
 import gavel.rehearsal.sim.Report.Counts;
 import java.util.ArrayList;

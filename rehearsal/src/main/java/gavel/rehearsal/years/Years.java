@@ -8,7 +8,7 @@ import gavel.client.audit.Audit;
 import gavel.client.audit.Export;
 import gavel.client.audit.Exporter;
 import gavel.client.audit.Progress;
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.Maintenance;
 import gavel.protocol.api.Balance;

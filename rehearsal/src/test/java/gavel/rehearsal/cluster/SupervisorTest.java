@@ -2,7 +2,7 @@ package gavel.rehearsal.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.rehearsal.record.Usage;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package gavel.rehearsal.secrecy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -222,7 +223,7 @@ class SecrecyTest {
         for (int validator = 1; validator <= CORRUPT; validator++) {
             net.setClockAhead(validator, UNTIL_THE_CLOSE);
         }
-        Patience.await("13 reports", () -> senders(LaneMessage.Sealed.class, LaneMessage::auction) == CORRUPT);
+        Patience.await("13 reports", () -> senders(CloseMessage.Sealed.class, CloseMessage::auction) == CORRUPT);
         Forgery forgery = forgery(net.identity(1));
         net.broadcast(1, forgery.committed());
         for (int validator = 1; validator <= CORRUPT; validator++) {
@@ -256,7 +257,7 @@ class SecrecyTest {
                                 (LogMessage.Voted voted) -> voted.header().height())
                         .thenComparingLong(LogMessage.Voted::view))
                 .orElseThrow();
-        LaneMessage.Sealed seal = traffic.from(1, LaneMessage.Sealed.class).stream()
+        CloseMessage.Sealed seal = traffic.from(1, CloseMessage.Sealed.class).stream()
                 .filter(sent -> sent.auction().equals(auction))
                 .toList()
                 .getLast();

@@ -1,7 +1,7 @@
 package gavel.rehearsal.secrecy;
 
-import gavel.core.Host;
-import gavel.core.Peer;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.node.Node;

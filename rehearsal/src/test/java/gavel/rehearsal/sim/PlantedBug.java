@@ -69,11 +69,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a vote before fsync", LOST_OR_FORKED, 51, 24, 33, 52, 54, 83)
                     .on("POWER_CUT")
                     .in(
-                            "core.lane.Lanes",
+                            "core.bidding.Lanes",
                             "self.store().afterSync(() -> onSynced(number, startNs));",
                             "self.host().after(Duration.ZERO, () -> send(number)); self.store().afterSync(() -> {});"),
             bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 6, 4)
-                    .in("core.lane.Lanes", "if (replica.isCut() && self.active()) {", """
+                    .in("core.bidding.Lanes", "if (replica.isCut() && self.active()) {", """
                             if (!replica.isCut() && self.active() && voter.decide(self.host().wallNs())) {
                                 self.broadcast(new LaneMessage.Tick(
                                         replica.auction(), 0, Optional.empty(), voter.sign().votes(), Optional.empty()));
@@ -88,9 +88,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("SET_BACK")
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
             bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT, 3, 4)
-                    .in("core.lane.Lanes", "if (replica.isCut() && self.active()) {", "if (self.active()) {")
+                    .in("core.bidding.Lanes", "if (replica.isCut() && self.active()) {", "if (self.active()) {")
                     .in(
-                            "core.lane.Lanes",
+                            "core.bidding.Lanes",
                             "voter.decideAfterCut()",
                             "(replica.isCut() ? voter.decideAfterCut() : voter.decide(self.host().wallNs()) ? voter.sign() : Voter.Decision.NOTHING)"),
             bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME, 2, 3)
@@ -143,11 +143,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 845, 217, 23)
                     .on("clocks set back")
                     .in(
-                            "core.lane.Inheritance",
+                            "core.repair.Inheritance",
                             "memories.values().forEach(memory -> replica.absorb(memory.certificates()));",
                             "long ownNs = replica.votes().floorNs(); memories.values().forEach(memory -> replica.absorb(memory.certificates()));")
                     .in(
-                            "core.lane.Inheritance",
+                            "core.repair.Inheritance",
                             "replica.acked(Math.min(memory.ackedNs(), latestAimNs))",
                             "replica.votes().setFloor(ownNs)")
                     .in(
@@ -169,7 +169,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "lane.backs(record) && record.stampNs()",
                             "record.number() <= lane.height() && record.stampNs()"),
             bug("a report of tips alone", RECEIPTS_ARE_REVEALED, 1, 3)
-                    .in("core.lane.Tips", "replica.claims()", "List.of()"),
+                    .in("core.repair.Tips", "replica.claims()", "List.of()"),
             bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED, 7, 39, 5)
                     .in(
                             "core.lane.Voter",
@@ -228,28 +228,31 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("no catch-up of votes in flight", VOTE_FORGOTTEN, 301, 356, 452, 567, 602, 634, 78)
                     .on("fork.*amnesia")
                     .in(
-                            "core.lane.Inheritance",
+                            "core.repair.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
             bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 356, 634, 523)
                     .on("fork.*amnesia")
                     .in(
-                            "core.lane.Inheritance",
+                            "core.repair.Inheritance",
                             "lane -> lane.promises().stream())",
                             "lane -> lane.promises().stream().filter(it -> it.batch().number() == lane.height() + 1))"),
             bug("no catch-up of claims", RECEIPTS_ARE_REVEALED, 59, 16, 567)
                     .on("fork.*amnesia")
-                    .in("core.lane.Inheritance", "memory.claims().forEach(this::inherit)", "{}"),
+                    .in("core.repair.Inheritance", "memory.claims().forEach(this::inherit)", "{}"),
             bug("a vote clock taken on a peer's word", STAMPS_FOLLOW_HONEST_CLOCKS, 1101, 1983)
                     .on("false_claims.*amnesia")
-                    .in("core.lane.Inheritance", "Math.min(memory.ackedNs(), latestAimNs)", "memory.ackedNs()"),
+                    .in("core.repair.Inheritance", "Math.min(memory.ackedNs(), latestAimNs)", "memory.ackedNs()"),
             bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 885, 46)
                     .on("fork.*amnesia")
                     .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
             bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 21, 32, 34)
-                    .in("core.lane.Inheritance", "if (left < 0) {", "if (false) {"),
+                    .in("core.repair.Inheritance", "if (left < 0) {", "if (false) {"),
             bug("all certificates in one message", MESSAGES_STAY_SMALL, 41, 32, 35)
-                    .in("core.lane.CertificateServer", "Gatherers.windowFixed(most())", "Gatherers.windowFixed(9999)"),
+                    .in(
+                            "core.repair.CertificateServer",
+                            "Gatherers.windowFixed(most())",
+                            "Gatherers.windowFixed(9999)"),
             bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 16, 301, 117)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
@@ -268,7 +271,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("core.lane.Proposer", "it.header().count() == 0", "false"),
             bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16, 51)
                     .on("liars \\{")
-                    .in("core.lane.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
+                    .in("core.receipt.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
             bug("no lock in the log", ONE_LOG, 42, 16, 44)
                     .in("core.log.Agreement", "if (proofs.lock().isPresent()) {", "if (false) {")
                     .in("core.log.Agreement", "&& proofs.lock().isEmpty()", "")
@@ -378,7 +381,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("core.lane.TickInbox", ".noneMatch(entries::isRetired)", ".noneMatch(_ -> false)"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
                     .in(
-                            "core.lane.Lanes",
+                            "core.bidding.Lanes",
                             "return replica.leaves().batches(skipped);",
                             "return replica.leaves().batches(skipped).stream().filter(it -> replica.lane(it.id().lane()).isFirm(it.id())).toList();"),
             bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 3)

@@ -4,14 +4,15 @@ import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.Host;
-import gavel.core.Peer;
 import gavel.core.Validator;
-import gavel.core.lane.Request;
-import gavel.core.lane.Sender;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
+import gavel.core.message.BiddingMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Sender;
 import gavel.core.tally.Results;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -115,7 +116,7 @@ class RefusalsTest implements Machine.Operator {
         Answers answers =
                 ask(LAST, (validator, then) -> validator.submit(day.auction(), both, new Sender(1, true), then));
         assertThat(word(answers)).isEqualTo("receipt");
-        assertThat(answers.answers().getLast()).isEqualTo(Request.refusal(Reason.BUSY));
+        assertThat(answers.answers().getLast()).isEqualTo(ClientRequest.refusal(Reason.BUSY));
         assertThat(agenda.nowNs() - sentNs).isLessThan(300 * MS);
     }
 
@@ -172,7 +173,7 @@ class RefusalsTest implements Machine.Operator {
     void aChangeInARetiredFormIsRefusedHoweverFarTheBookLagsAndHoweverLate() {
         Entries original = plainBid();
         assertThat(send(1, day, original)).isEqualTo("receipt");
-        withhold(LaneMessage.class);
+        withhold(BiddingMessage.class);
         assertThat(send(1, day, value(lineOf(day, original), now(), 70))).isEqualTo("receipt");
         List<Entries> retired = retiredChangesOf(original);
 
@@ -208,7 +209,7 @@ class RefusalsTest implements Machine.Operator {
         run(5 * SECOND);
         Entries withdrawal = withdrawal(day, Line.FIRST, now());
         if (bookLags) {
-            agenda.after(300 * MS, withhold(LaneMessage.class)::remove);
+            agenda.after(300 * MS, withhold(BiddingMessage.class)::remove);
         }
 
         assertThat(send(1, day, withdrawal)).isEqualTo("receipt");
@@ -227,7 +228,7 @@ class RefusalsTest implements Machine.Operator {
         Revision last = new Revision(Revision.MOST);
         Entries withdrawal = withdrawal(day, Line.FIRST, last);
         if (bookLags) {
-            agenda.after(300 * MS, withhold(LaneMessage.class)::remove);
+            agenda.after(300 * MS, withhold(BiddingMessage.class)::remove);
         }
         assertThat(send(1, day, withdrawal)).isEqualTo("receipt");
         Entries later = value(Line.FIRST, last, 80);
@@ -325,7 +326,7 @@ class RefusalsTest implements Machine.Operator {
 
     @Test
     void aValidatorSaysThatItHasCountedTheDepositsOnlyOnceItHas() {
-        Network.Obstacle obstacle = withhold(LaneMessage.class);
+        Network.Obstacle obstacle = withhold(BiddingMessage.class);
         assertThat(send(1, day, bid(day, anna, 7))).isEqualTo("receipt");
         assertThat(this.<Boolean>ask(LAST, Validator::whenDepositsAreCounted)).isFalse();
         agenda.after(SECOND, obstacle::remove);

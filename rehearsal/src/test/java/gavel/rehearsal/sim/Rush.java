@@ -5,8 +5,8 @@ import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
-import gavel.core.lane.Request;
-import gavel.core.lane.Sender;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Sender;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
@@ -283,9 +283,9 @@ final class Rush implements SimulatedClient.Front {
         if (sitters.containsKey(door)) {
             IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
         } else if (refusers.contains(door)) {
-            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.CLOSED)));
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.CLOSED)));
         } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
-            reply.accept(Answers.all(entries.count(), Request.refusal(Reason.BUSY)));
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
         } else {
             taken.add(agenda.nowNs());
             Runnable notice = () -> {

@@ -3,12 +3,12 @@ package gavel.rehearsal.sim;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
-import gavel.core.CloseTimes;
-import gavel.core.Host;
-import gavel.core.Peer;
 import gavel.core.Validator;
-import gavel.core.lane.Sender;
+import gavel.core.host.CloseTimes;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
+import gavel.core.receipt.Sender;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

@@ -5,6 +5,8 @@ import static gavel.rehearsal.sim.check.Invariant.RANKS_FOLLOW_TIME;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
 import static gavel.rehearsal.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
 
+import gavel.core.message.BiddingMessage;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.close.Cut;
@@ -99,13 +101,13 @@ final class AckWatch {
         this.lanes = lanes;
     }
 
-    void sent(Machine from, LaneMessage message, boolean honest) {
+    void sent(Machine from, BiddingMessage message, boolean honest) {
         switch (message) {
-            case LaneMessage.ProposeCut(var auction, var cut, var _) ->
+            case CloseMessage.ProposeCut(var auction, var cut, var _) ->
                 proposed.put(CutProof.statement(auction, cut), cut);
             case LaneMessage.Tick tick when honest -> onTick(from, tick);
-            case LaneMessage.Sealed sealed when honest && logged == null -> onReport(from, sealed.report());
-            case LaneMessage.AttestCut attest when honest -> onAttested(from, attest.statement());
+            case CloseMessage.Sealed sealed when honest && logged == null -> onReport(from, sealed.report());
+            case CloseMessage.AttestCut attest when honest -> onAttested(from, attest.statement());
             default -> {}
         }
     }

@@ -10,7 +10,7 @@ import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
-import gavel.core.message.LaneMessage;
+import gavel.core.message.BiddingMessage;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.protocol.Cluster;
@@ -168,7 +168,7 @@ public final class AuctionWatch {
         }
     }
 
-    void sent(Machine from, LaneMessage message, boolean honest) {
+    void sent(Machine from, BiddingMessage message, boolean honest) {
         lanes.sent(from, message);
         acks.get(from.peer().shard()).sent(from, message, honest);
     }
@@ -191,7 +191,7 @@ public final class AuctionWatch {
         }
     }
 
-    void heard(Machine to, LaneMessage message) {
+    void heard(Machine to, BiddingMessage message) {
         lanes.heard(to, message);
     }
 

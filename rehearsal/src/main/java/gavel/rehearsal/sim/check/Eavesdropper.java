@@ -4,7 +4,7 @@ import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
 import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;

@@ -7,6 +7,8 @@ import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME
 import static gavel.rehearsal.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
 
 import gavel.core.lane.LaneStore;
+import gavel.core.message.BiddingMessage;
+import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.close.Cut;
@@ -87,13 +89,13 @@ final class LaneWatch {
         this.onCertifiable = onCertifiable;
     }
 
-    void sent(Machine from, LaneMessage message) {
+    void sent(Machine from, BiddingMessage message) {
         batchesIn(message).forEach(this::learn);
         if (liars.contains(from.peer().validator())) {
             return;
         }
         honestMachines.add(from);
-        if (message instanceof LaneMessage.Sealed) {
+        if (message instanceof CloseMessage.Sealed) {
             reportedAtNs.putIfAbsent(from.disk(), from.decidedAtNs());
         }
         if (message instanceof LaneMessage.Tick tick) {
@@ -105,7 +107,7 @@ final class LaneWatch {
         }
     }
 
-    void heard(Machine to, LaneMessage message) {
+    void heard(Machine to, BiddingMessage message) {
         for (Batch batch : batchesIn(message)) {
             Watched watched = batches.get(batch.id().digest());
             if (watched != null) {
@@ -219,7 +221,7 @@ final class LaneWatch {
                         + " with more empty batches than records need");
     }
 
-    private static List<Batch> batchesIn(LaneMessage message) {
+    private static List<Batch> batchesIn(BiddingMessage message) {
         return switch (message) {
             case LaneMessage.Tick tick -> tick.batch().stream().toList();
             case LaneMessage.Batches reply ->

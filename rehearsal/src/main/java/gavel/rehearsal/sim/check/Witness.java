@@ -1,15 +1,16 @@
 package gavel.rehearsal.sim.check;
 
-import gavel.core.Peer;
-import gavel.core.Self;
-import gavel.core.Threshold;
 import gavel.core.Validator;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
+import gavel.core.message.BiddingMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
+import gavel.core.message.Memory;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
-import gavel.core.recovery.Memory;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
@@ -83,13 +84,13 @@ public final class Witness implements Network.Tap {
                 openers.sent(from, propose);
             }
         }
-        if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
+        if (message instanceof BiddingMessage ofLane && auctions.containsKey(ofLane.auction())) {
             auction(ofLane.auction()).sent(from, ofLane, isHonest(from));
         }
     }
 
     public void heard(Machine to, Message message) {
-        if (message instanceof LaneMessage ofLane && auctions.containsKey(ofLane.auction())) {
+        if (message instanceof BiddingMessage ofLane && auctions.containsKey(ofLane.auction())) {
             auction(ofLane.auction()).heard(to, ofLane);
         }
     }

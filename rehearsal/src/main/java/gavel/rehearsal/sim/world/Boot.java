@@ -1,10 +1,10 @@
 package gavel.rehearsal.sim.world;
 
-import gavel.core.Host;
-import gavel.core.Mark;
-import gavel.core.Peer;
-import gavel.core.Store;
-import gavel.core.Threshold;
+import gavel.core.host.Host;
+import gavel.core.host.Mark;
+import gavel.core.host.Peer;
+import gavel.core.host.Store;
+import gavel.core.host.Threshold;
 import gavel.core.message.Message;
 import gavel.rehearsal.sim.world.Machine.Program;
 import java.time.Duration;

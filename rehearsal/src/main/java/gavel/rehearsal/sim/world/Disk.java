@@ -1,6 +1,6 @@
 package gavel.rehearsal.sim.world;
 
-import gavel.core.Store;
+import gavel.core.host.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

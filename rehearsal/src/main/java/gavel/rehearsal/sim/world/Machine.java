@@ -1,8 +1,8 @@
 package gavel.rehearsal.sim.world;
 
-import gavel.core.Host;
-import gavel.core.Peer;
 import gavel.core.Validator;
+import gavel.core.host.Host;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import java.util.List;
 import java.util.Map;

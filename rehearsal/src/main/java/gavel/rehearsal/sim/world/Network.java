@@ -1,6 +1,6 @@
 package gavel.rehearsal.sim.world;
 
-import gavel.core.Peer;
+import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.rehearsal.sim.world.Agenda.Detail;
 import gavel.wire.Wire;

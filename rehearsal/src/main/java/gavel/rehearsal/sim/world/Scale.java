@@ -1,7 +1,7 @@
 package gavel.rehearsal.sim.world;
 
-import gavel.core.Mark;
-import gavel.core.Threshold;
+import gavel.core.host.Mark;
+import gavel.core.host.Threshold;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SortedMap;

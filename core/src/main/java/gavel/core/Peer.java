@@ -1,9 +1,0 @@
-package gavel.core;
-
-/** One process: a validator, counted from 1, in a shard, counted from 0. */
-public record Peer(int validator, int shard) {
-    @Override
-    public String toString() {
-        return validator + "/" + shard;
-    }
-}

@@ -1,0 +1,285 @@
+package gavel.core.admission;
+
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
+import gavel.core.lane.Held;
+import gavel.core.lane.LeafIndex;
+import gavel.core.lane.Proposer;
+import gavel.core.lane.Replica;
+import gavel.core.lane.Ticker;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Lookups;
+import gavel.core.receipt.Receipts;
+import gavel.core.receipt.Sender;
+import gavel.core.receipt.SlotIndex;
+import gavel.core.repair.Inheritance;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Bidders;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The entry validator. A client's entry that is already in some lane only waits for that batch's receipts. Any other
+ * goes past the listing, the cryptography, the funds and the room into this process's own lane.
+ */
+public final class Admission {
+    /** Heartbeats take about so long, so peers' clocks seem that far behind. */
+    private static final long SEEMS_BEHIND_NS = Duration.ofMillis(50).toNanos();
+
+    private final Self self;
+    private final Supplier<Auction> auction;
+    private final Replica replica;
+    private final Proposer proposer;
+    private final Receipts receipts;
+    private final Lookups lookups;
+    private final SlotIndex slots;
+    private final Book book;
+    private final Allotment allotment;
+    private final Inheritance inheritance;
+    private final BooleanSupplier open;
+    private final Ticker ticker;
+    private final Suspects suspects;
+    private final EntryQueue queue;
+
+    public Admission(
+            Self self,
+            Supplier<Auction> auction,
+            Replica replica,
+            Proposer proposer,
+            Receipts receipts,
+            Lookups lookups,
+            SlotIndex slots,
+            Book book,
+            Allotment allotment,
+            Inheritance inheritance,
+            BooleanSupplier open,
+            Ticker ticker) {
+        this.self = self;
+        this.auction = auction;
+        this.replica = replica;
+        this.proposer = proposer;
+        this.receipts = receipts;
+        this.lookups = lookups;
+        this.slots = slots;
+        this.book = book;
+        this.allotment = allotment;
+        this.inheritance = inheritance;
+        this.open = open;
+        this.ticker = ticker;
+        this.suspects = new Suspects(self.host());
+        this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
+    }
+
+    /** Starts the check of the latest entries, so that this tick's batch can have them. */
+    public void checkForTick() {
+        queue.checkForTick();
+    }
+
+    /** Turns away what has waited too long, should no tick come to do it. */
+    public void expireWithoutTicks() {
+        queue.expireWithoutTicks();
+    }
+
+    public void submit(Entries entries, Sender sender, ClientRequest request) {
+        Bidders bidders = auction.get().bidders();
+        Optional<Reason> obstacle = obstacle();
+        long nowNs = self.host().monotonicNs();
+        for (int i = 0; i < entries.count(); i++) {
+            Entries entry = entries.count() == 1 ? entries : entries.only(i);
+            Digest slot = entry.slot(replica.auction(), self.shard(), 0);
+            boolean changes = book.effect(slot, entry, 0).kind() == Book.Kind.CHANGE;
+            Suspects.Source source = new Suspects.Source(sender.connection(), bidders.number(entry.key(0)), changes);
+            EntryQueue.Arrival arrival =
+                    new EntryQueue.Arrival(entry, entry.leaf(0), slot, source, request.seat(i), nowNs, false);
+            if (!awaitElsewhere(arrival)) {
+                objection(arrival)
+                        .filter(reason -> reason.isFinal() || open.getAsBoolean())
+                        .or(() -> obstacle)
+                        .ifPresentOrElse(reason -> turnAway(arrival, reason), () -> queue.add(arrival));
+            }
+        }
+        advance();
+    }
+
+    /** Refuses what waits if it cannot go on, and otherwise sees that it does. */
+    public void advance() {
+        if (!queue.isEmpty()) {
+            obstacle()
+                    .ifPresent(reason -> queue.drain(arrival -> {
+                        if (!awaitElsewhere(arrival)) {
+                            turnAway(arrival, reason);
+                        }
+                    }));
+            queue.checkBetweenTicks();
+        }
+        if (!queue.isEmpty()) {
+            ticker.wake();
+        }
+    }
+
+    /** Makes this tick's batch, if there is anything to put in one. */
+    public Optional<Batch> propose(long wallNs) {
+        List<EntryQueue.Arrival> members = new ArrayList<>();
+        Map<Digest, Integer> places = new HashMap<>();
+        List<EntryQueue.Arrival> waiting = new ArrayList<>();
+        int capacity = proposer.capacity();
+        int free = proposer.roomLeft();
+        while (members.size() < capacity) {
+            Optional<EntryQueue.Arrival> next = queue.poll();
+            if (next.isEmpty()) {
+                break;
+            }
+            EntryQueue.Arrival arrival = next.get();
+            if (places.containsKey(arrival.leaf())) {
+                waiting.add(arrival);
+            } else if (!awaitElsewhere(arrival) && admit(arrival, members.size(), free)) {
+
+                places.put(arrival.leaf(), members.size());
+                members.add(arrival);
+                waiting.add(arrival);
+            }
+        }
+        if (!members.isEmpty() && members.size() == capacity) {
+            self.host().mark(Mark.FILLED_A_BATCH);
+        }
+        Entries entries =
+                Entries.concat(members.stream().map(EntryQueue.Arrival::entry).toList());
+        Optional<Proposer.Proposal> proposal = proposer.next(entries, wallNs);
+        proposal.filter(_ -> !members.isEmpty()).ifPresent(it -> {
+            receipts.expect(it.held(), it.tree(), () -> acknowledged(members, it.held()));
+            for (EntryQueue.Arrival one : waiting) {
+                int index = Objects.requireNonNull(places.get(one.leaf()));
+                await(new LeafIndex.Location(it.held(), index, self.host().monotonicNs()), one);
+            }
+        });
+        return proposal.map(Proposer.Proposal::batch);
+    }
+
+    /** Empty if the auction takes entries under this key. */
+    static Optional<Reason> objectionToKey(Bidders bidders, VerifyingKey key) {
+        return switch (bidders.status(key)) {
+            case ADMITTED -> Optional.empty();
+            case UNKNOWN -> Optional.of(Reason.UNKNOWN_ACCOUNT);
+            case REVOKED -> Optional.of(Reason.KEY_REVOKED);
+            case SUSPENDED -> Optional.of(Reason.ACCOUNT_SUSPENDED);
+        };
+    }
+
+    /** What can be held against an entry before any arithmetic is spent on it. */
+    private Optional<Reason> objection(EntryQueue.Arrival arrival) {
+        Entries entry = arrival.entry();
+        if (entry.lot(0) >= auction.get().listing().lots().size()) {
+            return Optional.of(Reason.UNKNOWN_LOT);
+        }
+        if (auction.get().hasLines() && entry.isRetired(0)) {
+            return Optional.of(Reason.OUTDATED_ENTRY);
+        }
+        Bidders bidders = auction.get().bidders();
+        return objectionToKey(bidders, entry.key(0))
+                .or(() -> Optional.of(Reason.WRONG_SHARD)
+                        .filter(_ -> bidders.shard(bidders.number(entry.key(0))) != self.shard()));
+    }
+
+    /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
+    private void acknowledged(List<EntryQueue.Arrival> members, Held batch) {
+        for (int i = 0; i < members.size(); i++) {
+            slots.place(members.get(i).slot(), batch.header(), i);
+        }
+    }
+
+    /** Why this process's lane takes nothing for now. */
+    private Optional<Reason> obstacle() {
+        if (!open.getAsBoolean()) {
+            return Optional.of(whyOver());
+        }
+        if (!auction.get().hasLines()) {
+            // Nobody votes there, so what this process has inherited is all that can ever count.
+            return Optional.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
+        }
+        if (receipts.isCutOff()) {
+            return Optional.of(Reason.NO_QUORUM);
+        }
+        return receipts.isStalled() || self.store().isStalled() || proposer.roomLeft() <= 0
+                ? Optional.of(Reason.BUSY)
+                : Optional.empty();
+    }
+
+    private Reason whyOver() {
+        if (auction.get().stage() == Stage.CANCELLED) {
+            return Reason.CANCELLED;
+        }
+        long shardsTimeNs = self.host().wallNs() + self.liveness().medianClockAheadNs() + SEEMS_BEHIND_NS;
+        // If only this clock has reached the close, the client has no time to wait here.
+        return replica.isCut() || shardsTimeNs >= auction.get().listing().closeNs() ? Reason.CLOSED : Reason.NOT_READY;
+    }
+
+    /** Only the cut can say that an entry is too late, since another lane may have a copy. */
+    private void turnAway(EntryQueue.Arrival arrival, Reason reason) {
+        if (reason == Reason.CLOSED) {
+            lookups.askOfTheCut(arrival.slot(), arrival.seat());
+        } else {
+            arrival.seat().refuse(reason);
+        }
+    }
+
+    private boolean admit(EntryQueue.Arrival arrival, int index, int free) {
+        Optional<Reason> refusal =
+                allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index, free - index);
+        if (refusal.isEmpty()) {
+            suspects.useful(arrival.source());
+        } else if (refusal.get() != Reason.INSUFFICIENT_FUNDS) {
+            suspects.wasted(arrival.source());
+        }
+        refusal.ifPresent(arrival.seat()::refuse);
+        return refusal.isEmpty();
+    }
+
+    /** Waits for the receipt of a batch that has these very bytes. An entry does that once, unless it is sure to come. */
+    private boolean awaitElsewhere(EntryQueue.Arrival arrival) {
+        Optional<LeafIndex.Location> copy = replica.leaves()
+                .find(arrival.leaf(), arrival.entry())
+                .filter(found -> !arrival.hasWaited() || !open.getAsBoolean() || replica.isDependable(found.batch()));
+        copy.ifPresent(found -> await(found, arrival));
+        return copy.isPresent();
+    }
+
+    private void await(LeafIndex.Location place, EntryQueue.Arrival arrival) {
+        receipts.await(place, arrival.seat(), miss -> {
+            switch (miss) {
+                case OVERDUE -> proposeCopy(arrival);
+                case STALLED -> arrival.seat().pending();
+                case EXCLUDED -> turnAway(arrival, Reason.CLOSED);
+            }
+        });
+    }
+
+    private void proposeCopy(EntryQueue.Arrival first) {
+        if (first.hasWaited() || objection(first).isPresent() || obstacle().isPresent()) {
+            first.seat().pending();
+            return;
+        }
+        self.host().mark(Mark.PROPOSED_A_COPY);
+        queue.add(new EntryQueue.Arrival(
+                first.entry(),
+                first.leaf(),
+                first.slot(),
+                first.source(),
+                first.seat(),
+                self.host().monotonicNs(),
+                true));
+        ticker.wake();
+    }
+}

@@ -1,0 +1,189 @@
+package gavel.core.admission;
+
+import gavel.core.host.Host;
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
+import gavel.core.receipt.ClientRequest;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Scrutiny;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Clients' entries on their way to a batch. They wait for the check of their signatures and proofs, and then for a tick.
+ * Both waits are fair between senders, and past capacity entries are refused by how long they have waited.
+ */
+final class EntryQueue {
+    /**
+     * One entry.
+     *
+     * @param hasWaited whether it has already waited in vain for a receipt from another lane
+     */
+    record Arrival(
+            Entries entry,
+            Digest leaf,
+            Digest slot,
+            Suspects.Source source,
+            ClientRequest.Seat seat,
+            long arrivedNs,
+            boolean hasWaited) {}
+
+    record Verdict(Arrival arrival, Optional<Reason> flaw) {}
+
+    /** After this long a client would rather have been refused. */
+    private static final long LONGEST_WAIT_NS = Duration.ofSeconds(1).toNanos();
+
+    /**
+     * The same for an entry that has been checked. Past capacity each is checked just as its time runs out, so with one
+     * limit for both, all the checks would be in vain.
+     */
+    private static final long LONGEST_WAIT_IF_CHECKED_NS = 2 * LONGEST_WAIT_NS;
+
+    private final Host host;
+    private final Scrutiny scrutiny;
+    private final Suspects suspects;
+    private final Runnable onChecked;
+    private final RoundRobin<Suspects.Source, Arrival> unchecked = new RoundRobin<>();
+    private final RoundRobin<Suspects.Source, Arrival> checked = new RoundRobin<>();
+    private int jobs;
+    private long tickedNs;
+
+    /** @param onChecked runs after each job */
+    EntryQueue(Self self, Digest auction, Suspects suspects, Runnable onChecked) {
+        this.host = self.host();
+        this.scrutiny = new Scrutiny(self.cluster().key(), auction, self.shard());
+        this.suspects = suspects;
+        this.onChecked = onChecked;
+        this.tickedNs = host.monotonicNs();
+    }
+
+    void add(Arrival arrival) {
+        int capacity = host.threshold(Threshold.WAITING);
+        if (unchecked.size() >= 2 * capacity
+                || (unchecked.size() >= capacity && !unchecked.isBelowItsPart(arrival.source(), capacity))) {
+            host.mark(Mark.FILLED_A_QUEUE);
+            arrival.seat().refuse(Reason.BUSY);
+        } else {
+            unchecked.add(arrival.source(), arrival);
+        }
+    }
+
+    /** A job has a fixed cost of many entries, so a second one starts only when it is full. */
+    void checkBetweenTicks() {
+        while (unchecked.size() >= (jobs == 0 ? fewestInAJob() : host.threshold(Threshold.CHECK_JOB))
+                && jobs < Math.max(1, host.workers() - 1)
+                && isShortOf(1)) {
+            List<Arrival> arrivals = take(host.threshold(Threshold.CHECK_JOB));
+            jobs++;
+            host.work(Host.Priority.URGENT, () -> judge(arrivals), verdicts -> {
+                jobs--;
+                verdicts.forEach(this::sort);
+                onChecked.run();
+            });
+        }
+    }
+
+    /**
+     * Checks what is too little for a job, even while a burst has filled the next batch. It does so at once, because this
+     * thread has nothing else to do while the tick syncs, and a worker would often end too late for it.
+     */
+    void checkForTick() {
+        tickedNs = host.monotonicNs();
+        if (!unchecked.isEmpty() && isShortOf(2)) {
+            judge(take(fewestInAJob())).forEach(this::sort);
+        }
+    }
+
+    boolean isEmpty() {
+        return unchecked.isEmpty() && checked.isEmpty();
+    }
+
+    /** A tick refuses what has waited too long. This does so when there is none, as while a sync does not end. */
+    void expireWithoutTicks() {
+        if (!isEmpty() && host.monotonicNs() - tickedNs > LONGEST_WAIT_IF_CHECKED_NS) {
+            Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > LONGEST_WAIT_IF_CHECKED_NS;
+            Stream.concat(checked.removeWhile(isLate).stream(), unchecked.removeWhile(isLate).stream())
+                    .forEach(arrival -> arrival.seat().refuse(Reason.BUSY));
+        }
+    }
+
+    /** The next entry whose signature and proof are good. */
+    Optional<Arrival> poll() {
+        while (!checked.isEmpty()) {
+            Arrival next = checked.remove();
+            if (waitedNs(next) <= LONGEST_WAIT_IF_CHECKED_NS) {
+                return Optional.of(next);
+            }
+            next.seat().refuse(Reason.BUSY);
+        }
+        return Optional.empty();
+    }
+
+    /** Takes out all that waits, except what a job has now. */
+    void drain(Consumer<Arrival> each) {
+        while (!checked.isEmpty()) {
+            each.accept(checked.remove());
+        }
+        while (!unchecked.isEmpty()) {
+            each.accept(unchecked.remove());
+        }
+    }
+
+    /** Checking is the dear part, so it stays only a little ahead of the batches. */
+    private boolean isShortOf(int batches) {
+        boolean isShort = checked.size() < batches * host.threshold(Threshold.FULL_BATCH);
+        if (!isShort) {
+            host.mark(Mark.PAUSED_CHECKS);
+        }
+        return isShort;
+    }
+
+    private long waitedNs(Arrival arrival) {
+        return host.monotonicNs() - arrival.arrivedNs();
+    }
+
+    private int fewestInAJob() {
+        return Math.ceilDiv(host.threshold(Threshold.CHECK_JOB), 8);
+    }
+
+    private List<Arrival> take(int most) {
+        List<Arrival> arrivals = new ArrayList<>();
+        while (arrivals.size() < most && !unchecked.isEmpty()) {
+            Arrival next = unchecked.remove();
+            if (waitedNs(next) > LONGEST_WAIT_NS || (suspects.includes(next.source()) && !suspects.takeCheck())) {
+                next.seat().refuse(Reason.BUSY);
+            } else {
+                arrivals.add(next);
+            }
+        }
+        return arrivals;
+    }
+
+    private List<Verdict> judge(List<Arrival> arrivals) {
+        List<Scrutiny.Finding> findings =
+                scrutiny.of(Entries.concat(arrivals.stream().map(Arrival::entry).toList()));
+        return IntStream.range(0, arrivals.size())
+                .mapToObj(i -> new Verdict(arrivals.get(i), findings.get(i).flaw()))
+                .toList();
+    }
+
+    private void sort(Verdict verdict) {
+        Arrival arrival = verdict.arrival();
+
+        if (verdict.flaw().isPresent()) {
+            suspects.forged(arrival.source());
+            arrival.seat().refuse(verdict.flaw().get());
+        } else {
+            checked.add(arrival.source(), arrival);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package gavel.core.admission;
+
+import gavel.core.host.Host;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Senders whose entries were mostly checked in vain, being forged or past their account's room. All of them together
+ * get a trickle of checks, which is enough for one that has mended its ways to show it.
+ */
+final class Suspects {
+    /** By how many a sender's wasted checks must outnumber its useful ones. */
+    private static final int SUSPECT_SCORE = 4;
+
+    /** The same for a whole connection, to which one account adds only until it is itself suspect. */
+    private static final int CONNECTION_SCORE = 8 * SUSPECT_SCORE;
+
+    private static final long NS_PER_CHECK = Duration.ofMillis(2).toNanos();
+    private static final int CHECKS_AT_ONCE = 32;
+    private static final int MOST_REMEMBERED = 1 << 17;
+    private static final int ANY_ACCOUNT = -1;
+
+    /**
+     * A forger can name any account, but cannot share its connection.
+     *
+     * @param changes whether these change bids that hold deposits, and so must not wait behind bids that find no room
+     */
+    record Source(long connection, int account, boolean changes) implements Comparable<Source> {
+        /** A sender chooses the account, and so the hash code. Among equal ones a map can still search by this. */
+        private static final Comparator<Source> ORDER = Comparator.comparingLong(Source::connection)
+                .thenComparingInt(Source::account)
+                .thenComparing(Source::changes);
+
+        @Override
+        public int compareTo(Source other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    private final Host host;
+    private final SequencedMap<Source, Integer> scores = new LinkedHashMap<>();
+    private long nextCheckNs;
+
+    Suspects(Host host) {
+        this.host = host;
+        this.nextCheckNs = host.monotonicNs() - CHECKS_AT_ONCE * NS_PER_CHECK;
+    }
+
+    boolean includes(Source source) {
+        return !scores.isEmpty() && (score(source) >= SUSPECT_SCORE || score(connectionOf(source)) >= CONNECTION_SCORE);
+    }
+
+    /** Whether one more of the suspects' entries may be checked now. */
+    boolean takeCheck() {
+        long nowNs = host.monotonicNs();
+        if (nextCheckNs - nowNs > 0) {
+            return false;
+        }
+        nextCheckNs = nowNs - Math.min(nowNs - nextCheckNs, CHECKS_AT_ONCE * NS_PER_CHECK) + NS_PER_CHECK;
+        return true;
+    }
+
+    void wasted(Source source) {
+        if (score(source) < SUSPECT_SCORE) {
+            raise(connectionOf(source), CONNECTION_SCORE);
+        }
+        raise(source, SUSPECT_SCORE);
+    }
+
+    /** It counts against both of the sender's sources, or a forger could tell from its answers which lines hold bids. */
+    void forged(Source source) {
+        wasted(source);
+        raise(new Source(source.connection(), source.account(), !source.changes()), SUSPECT_SCORE);
+    }
+
+    void useful(Source source) {
+        if (!scores.isEmpty()) {
+            lower(connectionOf(source));
+            lower(source);
+        }
+    }
+
+    private int score(Source source) {
+        return scores.getOrDefault(source, 0);
+    }
+
+    private void raise(Source source, int threshold) {
+        scores.putLast(source, Math.min(score(source) + 1, 2 * threshold));
+        if (scores.size() > MOST_REMEMBERED) {
+            scores.pollFirstEntry();
+        }
+    }
+
+    private void lower(Source source) {
+        scores.computeIfPresent(source, (_, score) -> score > 1 ? score - 1 : null);
+    }
+
+    private static Source connectionOf(Source source) {
+        return new Source(source.connection(), ANY_ACCOUNT, false);
+    }
+}

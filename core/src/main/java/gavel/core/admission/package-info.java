@@ -1,0 +1,16 @@
+/**
+ * Which entries go into this process's own lane. Start at {@link gavel.core.admission.Admission}, which takes an entry
+ * through these steps.
+ *
+ * <ol>
+ *   <li>An entry that is already in some lane only waits for that batch's receipts.
+ *   <li>Any other waits in the {@code EntryQueue} for the check of its signature and proof, and then for a tick. Senders
+ *       take turns, and {@code Suspects} holds back those whose entries were checked in vain.
+ *   <li>The {@code Allotment} judges its account: the funds by the {@code Book} of lines, the limit with {@code
+ *       UncountedEntries}, and the memory by its {@code Room}, or else its {@code ChangeRoom}.
+ * </ol>
+ *
+ * <p>The {@code Bookkeeper} enters every lane's checked batches in the book, and {@link gavel.core.admission.Deposits} shows
+ * the sums to the rest of the process.
+ */
+package gavel.core.admission;

@@ -1,0 +1,508 @@
+package gavel.core.bidding;
+
+import gavel.core.admission.Admission;
+import gavel.core.admission.Allotment;
+import gavel.core.admission.Book;
+import gavel.core.admission.Bookkeeper;
+import gavel.core.admission.DepositCounter;
+import gavel.core.admission.Deposits;
+import gavel.core.admission.Rooms;
+import gavel.core.host.Peer;
+import gavel.core.host.Self;
+import gavel.core.lane.Allowances;
+import gavel.core.lane.Checker;
+import gavel.core.lane.FirmLanes;
+import gavel.core.lane.Held;
+import gavel.core.lane.Lane;
+import gavel.core.lane.LateIndex;
+import gavel.core.lane.Proposer;
+import gavel.core.lane.Replica;
+import gavel.core.lane.ShardLimits;
+import gavel.core.lane.SharedHeap;
+import gavel.core.lane.TickInbox;
+import gavel.core.lane.Ticker;
+import gavel.core.lane.Voter;
+import gavel.core.lane.Vouchers;
+import gavel.core.legacy.OldDeposits;
+import gavel.core.message.BiddingMessage;
+import gavel.core.message.LaneMessage;
+import gavel.core.receipt.BookBarrier;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Lookups;
+import gavel.core.receipt.Receipts;
+import gavel.core.receipt.Sender;
+import gavel.core.receipt.SlotIndex;
+import gavel.core.repair.CertificateServer;
+import gavel.core.repair.Inheritance;
+import gavel.core.repair.Repair;
+import gavel.core.repair.StalledBatches;
+import gavel.core.repair.Tips;
+import gavel.protocol.Listing;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.close.Cut;
+import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchCertificate;
+import gavel.protocol.lane.BatchId;
+import gavel.protocol.lane.Promise;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Bidders;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One auction's lanes at one process. It wires the parts together, routes their messages, and runs the tick. */
+public final class Lanes {
+    private static final int ROUNDS_PER_SWEEP = 10;
+
+    /** Or a stream of questions could make this process use up its allowance at every peer. */
+    private static final long BETWEEN_SETTLES_NS = Duration.ofMillis(4).toNanos();
+
+    /** The lane's id depends on the boot, so it exists only after recovery. */
+    private record Owner(Proposer proposer, Admission admission) {}
+
+    private final Self self;
+    private final Supplier<Auction> auction;
+    private final BooleanSupplier open;
+    private final Runnable onCertified;
+    private final List<Peer> others;
+    private final Replica replica;
+    private final Allowances allowances;
+    private final Ticker ticker;
+    private final TickInbox inbox;
+    private final Voter voter;
+    private final Receipts receipts;
+    private final Repair repair;
+    private final Inheritance inheritance;
+    private final SlotIndex slots;
+    private final Book book;
+    private final Allotment allotment;
+
+    private final BookBarrier barrier;
+    private final Deposits deposits;
+    private final Vouchers vouchers;
+    private final Checker checker;
+    private final LateIndex lateIndex;
+    private final StalledBatches stalled;
+    private final Lookups lookups;
+    private @Nullable Owner owner;
+    private boolean ended;
+    private boolean draining;
+    private boolean settling;
+    private long settledNs;
+    private int rounds;
+
+    /**
+     * @param open whether this process may vote now: recovered, not sealed, and before the close by its clock
+     * @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need
+     * @param onFirm called when more batches are firm
+     * @param onCertified called when there may be more certificates
+     */
+    public Lanes(
+            Self self,
+            Supplier<Auction> auction,
+            BooleanSupplier open,
+            IntToLongFunction committedCents,
+            SharedHeap heap,
+            Rooms rooms,
+            Runnable onFirm,
+            Runnable onCertified) {
+        Listing listing = auction.get().listing();
+        Supplier<Bidders> bidders = () -> auction.get().bidders();
+        this.self = self;
+        this.auction = auction;
+        this.open = open;
+        this.onCertified = onCertified;
+        this.settledNs = self.host().monotonicNs() - BETWEEN_SETTLES_NS;
+        this.others = self.others();
+        this.replica = new Replica(self, auction.get().id(), heap);
+        this.allowances = new Allowances(self);
+        this.ticker = new Ticker(self, new Steps());
+        this.inbox = new TickInbox(self, auction.get(), replica, allowances);
+        this.voter =
+                new Voter(self, replica, listing.closeNs(), auction.get().hasLines(), this::isStalled, this::wakeAfter);
+        this.receipts = new Receipts(self, replica, listing.closeNs(), this::beforeAskingAcks);
+        this.repair = new Repair(self, replica, inbox, this::onFetched);
+        this.inheritance = new Inheritance(self, replica, repair);
+        long salt = self.host().random().nextLong();
+        this.slots = new SlotIndex(salt);
+        this.book = new Book(slots, salt);
+        DepositCounter counter = auction.get().hasLines() ? book : new OldDeposits(salt);
+        this.allotment = new Allotment(self, bidders, book, committedCents, rooms, listing.closeNs());
+
+        Bookkeeper bookkeeper = new Bookkeeper(self, slots, counter, allotment);
+        this.vouchers = new Vouchers(self, replica);
+        this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
+        this.lateIndex = new LateIndex(self, replica, open);
+        this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
+        this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
+        this.lookups = new Lookups(self, replica, slots, barrier, receipts, checker);
+        this.deposits = new Deposits(self, bidders, replica, counter, allotment, barrier);
+    }
+
+    public FirmLanes firm() {
+        return checker;
+    }
+
+    public Inheritance inheritance() {
+        return inheritance;
+    }
+
+    /** What the close needs to know of the lanes. */
+    public Tips tips() {
+        return new Tips(self, replica, repair, inbox, auction.get().listing().closeNs());
+    }
+
+    public Deposits deposits() {
+        return deposits;
+    }
+
+    /** The room that a validator's lanes take in this auction. */
+    public int taken(int owner) {
+        return replica.taken(owner);
+    }
+
+    /** What all the certified batches take, be they held yet or not. */
+    public int certifiedWeight() {
+        return replica.certifiedWeight();
+    }
+
+    /** The batches that came with entries, certified or not, in that order and less the first {@code skipped}. */
+    public List<Held> heldBatches(int skipped) {
+        return replica.leaves().batches(skipped);
+    }
+
+    /** Only for a process that has finished recovery. */
+    public void submit(Entries entries, Sender sender, Consumer<Answers> reply) {
+        if (owner == null) {
+            Proposer proposer = new Proposer(self, replica);
+            owner = new Owner(
+                    proposer,
+                    new Admission(
+                            self,
+                            auction,
+                            replica,
+                            proposer,
+                            receipts,
+                            lookups,
+                            slots,
+                            book,
+                            allotment,
+                            inheritance,
+                            open,
+                            ticker));
+        }
+        Optional<Consumer<Answers>> taken =
+                open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
+        if (taken.isEmpty()) {
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
+            return;
+        }
+        ClientRequest request = new ClientRequest(entries.count(), sender.connection(), taken.get());
+        owner.admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
+    }
+
+    /** Only a question after the close may wait for the cut. Until then anyone could fill the room. */
+    public void receipts(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
+        lookups.ask(slots, open.getAsBoolean() ? Duration.ZERO : wait, sender, reply);
+    }
+
+    /** Charges the sender for a message, or says that it should be dropped. */
+    public boolean affords(int sender, BiddingMessage message) {
+        return allowances.spend(sender, message);
+    }
+
+    /** Takes any message of the lanes but a fetch, which {@code BatchServer} answers even when no lane is in memory. */
+    public void onMessage(int sender, LaneMessage message) {
+        switch (message) {
+            case LaneMessage.Tick tick -> onTick(sender, tick);
+            case LaneMessage.AskVotes ask -> onAskVotes(sender, ask.batches());
+            case LaneMessage.AskAcks ask -> {
+                voter.ackAgain(sender, ask.batches());
+                wake();
+            }
+            case LaneMessage.AskCertificates ask ->
+                charge(sender, repair.server().sendFrom(sender, ask.batches()));
+            case LaneMessage.Have have -> {
+                charge(sender, repair.onHave(sender, have));
+                if (open.getAsBoolean()) {
+                    stalled.onHave(sender, have);
+                }
+            }
+            case LaneMessage.Certified certified -> onCertified(sender, certified);
+            case LaneMessage.Batches batches -> repair.onBatches(sender, batches);
+            case LaneMessage.AskTips ask -> barrier.onAsk(sender, ask.question());
+            case LaneMessage.TipsAre tips -> barrier.onTips(sender, tips);
+            case LaneMessage.Vouch vouch -> vouchers.onVouch(sender, vouch);
+            case LaneMessage.Fetch _ -> throw new IllegalArgumentException("the store answers a fetch");
+        }
+    }
+
+    /** How far behind the shard is with its share work. */
+    public void backlog(long backlogNs) {
+        allotment.backlog(backlogNs);
+    }
+
+    /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
+    public void round() {
+        if (owner != null && open.getAsBoolean()) {
+            askForVotes(owner.proposer());
+            allotment.closesIn(auction.get().listing().closeNs() - self.host().wallNs());
+            owner.admission().advance();
+            owner.admission().expireWithoutTicks();
+        }
+        if (!replica.isCut() && ++rounds % ROUNDS_PER_SWEEP == 0) {
+            stalled.sweep();
+        }
+        if (ended) {
+            // Only now, when the close has had its look at the certificates that came.
+            replica.prune();
+        }
+        repair.round();
+        checker.tick();
+        lateIndex.advance();
+        allotment.countedUpTo(checker.checkedUpToNs());
+        if (replica.isCut()) {
+            wake();
+        }
+    }
+
+    /** Bidding is over here, by the seal, the cut or a cancellation. More than one of them may say so. */
+    public void end(Reason reason) {
+        ended = true;
+        self.host().doze(0, Duration.ZERO);
+        replica.end();
+        receipts.end(reason == Reason.CANCELLED);
+        if (owner != null) {
+            owner.admission().advance();
+        }
+        checker.advance();
+    }
+
+    /** How long after the close votes from before it may still come, if any batch here lacks them. */
+    public Duration lastVotesWait() {
+        inbox.drain();
+        boolean lacking = replica.lanes().stream().anyMatch(lane -> lane.looseWeight() > 0);
+        return Duration.ofNanos(lacking ? receipts.usualNs() / 2 : 0);
+    }
+
+    /** Acks the last batches of the report that {@link Tips#report} has just made and saved. */
+    public void ackReported() {
+        Voter.Decision decision = voter.decideWithReport();
+        self.store().afterSync(() -> sendAcks(decision));
+    }
+
+    /** This shard's cut is in the log. */
+    public void cut(Cut cut) {
+        if (!replica.isCut()) {
+            inbox.drain();
+            replica.cut(cut);
+            receipts.cut();
+            repair.fetchAll();
+            checker.advance();
+            wake();
+        }
+    }
+
+    /** The auction leaves memory. */
+    public void stop() {
+        repair.stop();
+        allotment.stop();
+        lookups.stop();
+    }
+
+    private void onTick(int sender, LaneMessage.Tick tick) {
+        tick.acks().ifPresent(acks -> receipts.onAcks(sender, acks));
+        inbox.add(sender, tick);
+        if (ended) {
+            wake();
+        } else {
+            ticker.heard(sender, tick.number());
+            if (!draining && ticker.isIdle() && inbox.isHeavy()) {
+                draining = true;
+                self.host().after(Duration.ZERO, this::drainAhead);
+            }
+        }
+    }
+
+    private void drainAhead() {
+        draining = false;
+        if (ticker.isIdle() && !ended) {
+            inbox.drain();
+        }
+    }
+
+    private void onAskVotes(int sender, List<Promise> batches) {
+        if (!auction.get().hasLines()
+                || batches.isEmpty()
+                || batches.size() > Lane.WINDOW
+                || !batches.stream()
+                        .allMatch(it -> it instanceof Promise.Signed
+                                && it.batch().lane().owner() == sender)) {
+            return;
+        }
+        inbox.drain();
+        inheritance.inherit(sender, batches);
+        BatchId lowest = batches.getFirst().batch();
+        replica.find(lowest.lane()).ifPresent(lane -> {
+            voter.voteAgain(lane);
+            charge(
+                    sender,
+                    repair.server().sendFrom(sender, List.of(new LaneMessage.Height(lane.id(), lowest.number()))));
+            if (lane.height() < lowest.number() - 1) {
+                repair.askCertificates(sender, List.of(new LaneMessage.Height(lane.id(), lane.height() + 1)));
+            }
+        });
+        wake();
+    }
+
+    private void onCertified(int sender, LaneMessage.Certified message) {
+        if (CertificateServer.isTooLarge(self.cluster(), message.bundle()) || !replica.absorb(message.bundle())) {
+            allowances.exhaust(sender);
+            return;
+        }
+        if (message.claimed() && owner != null && !ended) {
+            for (BatchCertificate certificate : message.bundle().certificates(self.cluster())) {
+                owner.proposer().recordForPeer(sender, certificate);
+            }
+        }
+        onCertified.run();
+        wake();
+    }
+
+    private void askForVotes(Proposer proposer) {
+        if (proposer.lacksVotes()) {
+            self.broadcast(new LaneMessage.AskVotes(
+                    replica.auction(), replica.lane(proposer.id()).promises()));
+        }
+    }
+
+    private void charge(int peer, int signatures) {
+        if (signatures > 0) {
+            var _ = allowances.spend(peer, signatures * ShardLimits.SIGNATURE_COST);
+        }
+    }
+
+    private void onFetched() {
+        if (replica.isCut()) {
+            checker.advance();
+        }
+        wake();
+    }
+
+    private boolean isStalled(Held batch) {
+        return stalled.has(batch);
+    }
+
+    private void beforeAskingAcks(Held batch) {
+        if (!ended && stalled.has(batch)) {
+            repair.poolTip(batch.lane());
+        }
+    }
+
+    private void wakeAfter(Duration delay) {
+        self.host().after(delay, this::wake);
+    }
+
+    /** After bidding there is no pace to keep, and no disk to wait for. */
+    private void wake() {
+        if (!ended) {
+            ticker.wake();
+        } else if (!settling) {
+            settling = true;
+            long restNs = settledNs + BETWEEN_SETTLES_NS - self.host().monotonicNs();
+            self.host().after(Duration.ofNanos(Math.max(0, restNs)), this::settle);
+        }
+    }
+
+    /** Goes on counting votes after the seal, and acks again after the cut. */
+    private void settle() {
+        settling = false;
+        settledNs = self.host().monotonicNs();
+        inbox.drain();
+        replica.save();
+        checker.advance();
+        onCertified.run();
+        if (replica.isCut() && self.active()) {
+            sendAcks(voter.decideAfterCut());
+        }
+    }
+
+    private void sendAcks(Voter.Decision decision) {
+        decision.acks()
+                .ifPresent(acks -> self.broadcast(
+                        new LaneMessage.Tick(replica.auction(), 0, Optional.empty(), List.of(), Optional.of(acks))));
+    }
+
+    private final class Steps implements Ticker.Steps {
+        private Voter.Decision decision = Voter.Decision.NOTHING;
+
+        @Override
+        public void prepare() {
+            inbox.drain();
+        }
+
+        /** One sync makes the decisions durable. Meanwhile they are signed, and the latest bids are checked. */
+        @Override
+        public void tick(long number) {
+            inbox.drain();
+            onCertified.run();
+            long wallNs = self.host().wallNs();
+            boolean decided = open.getAsBoolean() && voter.decide(wallNs);
+            repair.askOwners(voter.unbacked());
+            replica.save();
+            decision = Voter.Decision.NOTHING;
+            if (decided) {
+                long startNs = self.host().monotonicNs();
+                self.store().afterSync(() -> onSynced(number, startNs));
+                decision = voter.sign();
+                ticker.signingTook(self.host().monotonicNs() - startNs);
+            }
+            if (owner != null) {
+                owner.admission().checkForTick();
+            }
+            if (!decided) {
+                send(number);
+            }
+        }
+
+        private void onSynced(long number, long startNs) {
+            receipts.syncTook(self.host().monotonicNs() - startNs);
+            send(number);
+        }
+
+        /** A proposal promises nothing, so it is made after the sync, and has this process's own vote a tick later. */
+        private void send(long number) {
+            long wallNs = self.host().wallNs();
+            Optional<Batch> batch = owner == null || !open.getAsBoolean()
+                    ? Optional.empty()
+                    : owner.admission().propose(wallNs);
+            boolean speaks = batch.isPresent() || !decision.equals(Voter.Decision.NOTHING);
+            if (speaks) {
+                vouchers.tell();
+                self.host()
+                        .send(
+                                others,
+                                new LaneMessage.Tick(
+                                        replica.auction(), number, batch, decision.votes(), decision.acks()));
+            }
+            decision.votes().forEach(replica.votes()::add);
+            decision.acks().ifPresent(acks -> receipts.onAcks(self.validator(), acks));
+            if (batch.isPresent() || replica.votes().hasNews()) {
+                wake();
+            }
+            if (owner != null && speaks) {
+                owner.admission().advance();
+            }
+            ticker.finish(speaks ? OptionalLong.of(number) : OptionalLong.empty());
+        }
+    }
+}

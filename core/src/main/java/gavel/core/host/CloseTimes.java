@@ -1,0 +1,100 @@
+package gavel.core.host;
+
+import gavel.protocol.Listing;
+import gavel.protocol.ledger.Ledger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** How long after each recent close this process reached each step, for its operator. Nothing is decided by it. */
+public final class CloseTimes {
+    /** In their usual order. The rows are hashed beside the opening. */
+    public enum Step {
+        /** It has an attested cut of its shard, made from a quorum's reports. */
+        REPORTS,
+        CLOSE_ENTRY,
+        /** It holds every batch in its shard's cut, with the signatures checked. */
+        BATCHES,
+        /** It has ranked the cut and hashed the rows. */
+        ROWS,
+        /** It has a quorum's word that its shard's cut is combined. */
+        HELD,
+        UNLOCK,
+        /** It has every amount in its shard's cut. */
+        AMOUNTS,
+        /** It has signed the result or, outside the first shard, its tally. */
+        VOTE,
+        /** It serves the result. */
+        RESULT,
+        /** Its rows are on disk. */
+        STORED,
+        SETTLEMENT;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** One auction's steps so far, by this process's clock. */
+    public record Times(String auction, long closeNs, Map<Step, Duration> steps) {
+        public boolean isOfSameAuction(Times other) {
+            return closeNs == other.closeNs && auction.equals(other.auction);
+        }
+
+        @Override
+        public String toString() {
+            return steps.entrySet().stream()
+                    .map(step -> step.getKey() + " " + step.getValue().toMillis())
+                    .collect(Collectors.joining(", "));
+        }
+    }
+
+    /** All that can be under way together, and as many that have just settled. */
+    private static final int KEPT = 2 * Ledger.MAX_UNSETTLED;
+
+    private final Host host;
+
+    /** By close, and for one close in the order in which they were first reached. */
+    private volatile List<Times> recent = List.of();
+
+    CloseTimes(Host host) {
+        this.host = host;
+    }
+
+    /** Safe from any thread. */
+    public Optional<Times> latest() {
+        return recent.reversed().stream().findFirst();
+    }
+
+    /** Those of the latest few closes, oldest first. Safe from any thread. */
+    public List<Times> recent() {
+        return recent;
+    }
+
+    /** Notes the time, unless this step has one. */
+    public void reach(Listing listing, Step step) {
+        List<Times> next = new ArrayList<>(recent);
+        Times blank = new Times(listing.name(), listing.closeNs(), Map.of());
+        Times known = next.stream().filter(blank::isOfSameAuction).findFirst().orElse(blank);
+        if (known.steps().containsKey(step)) {
+            return;
+        }
+        Map<Step, Duration> steps = new EnumMap<>(Step.class);
+        steps.putAll(known.steps());
+        steps.put(step, Duration.ofNanos(host.wallNs() - listing.closeNs()));
+        if (known.steps().isEmpty()) {
+            next.add(known);
+        }
+        next.set(next.indexOf(known), new Times(known.auction(), known.closeNs(), Collections.unmodifiableMap(steps)));
+        next.sort(Comparator.comparingLong(Times::closeNs));
+        recent = List.copyOf(next.subList(Math.max(0, next.size() - KEPT), next.size()));
+    }
+}

@@ -1,0 +1,29 @@
+package gavel.core.host;
+
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * A sorted key-value store behind one ordered write-ahead log. A crash keeps some prefix of the writes, and at least
+ * those before an {@link #afterSync} that ran. Reads see every synced write, may see later ones, and are safe from any
+ * thread. {@link Table} makes the keys.
+ */
+public interface Store {
+    void put(byte[] key, byte[] value);
+
+    /** Deletes every key that starts with {@code prefix}. */
+    void delete(byte[] prefix);
+
+    /** Runs {@code action} once all earlier writes are durable, in the order asked. If one fails, it never runs. */
+    void afterSync(Runnable action);
+
+    /** Whether a write has waited for the disk for so long that no vote can be counted on. It may yet end. */
+    default boolean isStalled() {
+        return false;
+    }
+
+    Optional<byte[]> get(byte[] key);
+
+    /** Visits every key that starts with {@code prefix}, and its value, in unsigned byte order. */
+    void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
+}

@@ -1,0 +1,45 @@
+package gavel.core.host;
+
+/**
+ * A size or a time at which the core changes how it works. Each decides only what is quickest, so any value from 1 up must keep
+ * every promise. The simulator relies on that: it lowers them, so that a day of a hundred bids is a rush.
+ */
+public enum Threshold {
+    /** Checked entries that are worth a message of vouching to every peer. */
+    WORTH_VOUCHING(1024),
+    /** Certified entries still to check, past which a process asks for its peers' word. */
+    FAR_BEHIND(32_768),
+    /** Signatures of firm batches in one job. */
+    CHECKER_JOB(1024),
+    /** Entries that the core's thread files in one event, and that are worth storing ahead of a tick. */
+    SLICE(256),
+    /** Arriving entries in one job. */
+    CHECK_JOB(256),
+    /** The entries that an owner puts in one batch. It goes to every peer, and the next tick waits behind it. */
+    FULL_BATCH(1024),
+    /** An owner's batches without a certificate, past which it proposes no more entries. */
+    BATCHES_IN_FLIGHT(16),
+    /** Entries that wait for their check, past which those who have sent the most are refused. */
+    WAITING(32_768),
+    /** The least time between two ticks. */
+    TICK_SPACING_MS(8),
+    /** How long a tick waits for the slowest peers, once a quorum's ticks have come. */
+    TICK_GATHERING_MS(2),
+    /** How long it waits for that quorum. */
+    TICK_PATIENCE_MS(30),
+    /** Chunks whose witnesses' signatures are verified in one job. */
+    BELIEVER_JOB(128),
+    /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */
+    CERTIFICATES_IN_A_MESSAGE(256);
+
+    private final int standard;
+
+    Threshold(int standard) {
+        this.standard = standard;
+    }
+
+    /** Its value in every real process. */
+    public int standard() {
+        return standard;
+    }
+}

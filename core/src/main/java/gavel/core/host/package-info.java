@@ -1,0 +1,12 @@
+/**
+ * What every other part of the core stands on.
+ *
+ * <ul>
+ *   <li>{@link gavel.core.host.Host} is the world: clocks, network, workers, and a {@code Store} of typed {@code Table}s.
+ *       A real process and the simulator each provide one.
+ *   <li>{@link gavel.core.host.Self} is this process, with what all its auctions share: whom it hears ({@code Liveness}),
+ *       whose links are backed up ({@code Congestion}), and how many signatures each peer may still have checked.
+ *   <li>{@code Threshold} has the sizes that the simulator varies, and {@code Mark} the paths that it counts.
+ * </ul>
+ */
+package gavel.core.host;

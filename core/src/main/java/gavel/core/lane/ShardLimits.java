@@ -1,0 +1,114 @@
+package gavel.core.lane;
+
+import gavel.core.host.Self;
+import gavel.protocol.close.Cut;
+import java.time.Duration;
+
+/** What dishonest validators and bidders can make a process hold. Every validator must have the same. */
+public final class ShardLimits {
+    /**
+     * Entries in all of a shard's unsettled auctions, copies included, with each batch counted as one more. Each validator's lanes
+     * have an equal part, so liars can fill only their own. A machine of the manual's size holds and opens this many.
+     */
+    public static final int ENTRIES_PER_SHARD = 3_600_000;
+
+    /** A lot's name, reserve and result take about as much memory as so many entries. */
+    public static final int ENTRIES_PER_LOT = 1;
+
+    /** An owner opens one lane in an auction for each boot in which it takes a bid. */
+    public static final int LANES_PER_OWNER = 32;
+
+    /** Entries of one account in one auction. Past that it may only change the bids that hold money. */
+    public static final int ENTRIES_PER_ACCOUNT = 200_000;
+
+    /** Entries in one owner's batches that have no certificate here. A liar may be hiding the certificates. */
+    public static final int UNCERTIFIED_PER_OWNER = 32_768;
+
+    /** Stamps that a process has acked in one owner's lanes, and that await their records. */
+    static final int CLAIMS_PER_OWNER = 48;
+
+    /** The same, with those that it takes over from its peers after a start. */
+    public static final int INHERITED_CLAIMS_PER_OWNER = 2 * CLAIMS_PER_OWNER;
+
+    /** An owner that has so many in its own lanes, where each kill may leave some, takes no more entries. */
+    static final int OWN_CLAIMS = 512;
+
+    /** How far past the vote clock's floor an aim is acked. That much a recovering process takes on a peer's bare word. */
+    public static final long AIM_PAST_FLOOR_NS = Duration.ofMillis(100).toNanos();
+
+    /** Entries that a process looks at from one sender in a second. A signature counts as {@link #SIGNATURE_COST}. */
+    static final int ENTRIES_PER_SECOND = 400_000;
+
+    public static final int SIGNATURE_COST = 16;
+
+    /** What any message counts as. */
+    static final int MESSAGE_COST = 200;
+
+    /** An entry takes about 630 bytes, a batch or a lot less, and the tally and the collector the rest. */
+    private static final int HEAP_BYTES_PER_ENTRY = 750;
+
+    private static final int LIVE_BYTES_PER_ENTRY = 700;
+
+    /** For the accounts and for work in progress, of which a small heap has less. */
+    private static final long WORKING_HEAP_BYTES = 200 << 20;
+
+    private static final int PREPARED_CHUNK_BYTES = 800 << 10;
+
+    private ShardLimits() {}
+
+    /**
+     * No honest report has more points. A quorum's honest voters are over half of all honest ones, so a liar has under
+     * twice its lanes certified. An owner's records in flight add to its own claims.
+     */
+    public static int pointsInAReport(int validators) {
+        return Math.max(
+                Cut.MAX_LANES,
+                validators * (2 * LANES_PER_OWNER + INHERITED_CLAIMS_PER_OWNER) + OWN_CLAIMS + 2 * Lane.WINDOW);
+    }
+
+    /** The shard's limit, or less for a process whose heap could not open that many. */
+    public static int entriesIn(long heapBytes) {
+        return Math.clamp((heapBytes - workingBytes(heapBytes)) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
+    }
+
+    /** The lots that take none of those entries' room. In a full heap that is the largest auction, or 28 standard ones. */
+    public static int freeLotsIn(long heapBytes) {
+        return freeLotsBeside(entriesIn(heapBytes));
+    }
+
+    /**
+     * How many lots the unsettled auctions may have together. Past the free ones they must leave room for a withdrawal of
+     * every entry that has been taken.
+     */
+    public static int lotsThatFit(long heapBytes, int entriesTaken) {
+        return freeLotsIn(heapBytes) + Math.max(0, entriesIn(heapBytes) - 2 * entriesTaken) / ENTRIES_PER_LOT;
+    }
+
+    /** The free lots of a heap with this limit. A postponement may add as many. */
+    public static int freeLotsBeside(int entries) {
+        return entries / 64;
+    }
+
+    /** What so many entries take before their tally. */
+    public static long heapBytesOf(int entries) {
+        return (long) LIVE_BYTES_PER_ENTRY * entries;
+    }
+
+    /** How many more the heap holds at a pinch. A full one has this for any one owner's lanes, if there are 13 or more. */
+    public static int slackIn(long heapBytes) {
+        return entriesIn(heapBytes) / 16 + (int) (workingBytes(heapBytes) / 4 / HEAP_BYTES_PER_ENTRY);
+    }
+
+    /** They may take half of the working memory. A validator of 21 has about 75 on a standard day, and 110 with a third down. */
+    public static int preparedChunksIn(long heapBytes) {
+        return (int) (workingBytes(heapBytes) / 2 / PREPARED_CHUNK_BYTES);
+    }
+
+    private static long workingBytes(long heapBytes) {
+        return Math.min(WORKING_HEAP_BYTES, heapBytes / 2);
+    }
+
+    public static int entriesPerOwner(Self self) {
+        return entriesIn(self.host().heapBytes()) / self.cluster().size();
+    }
+}

@@ -1,0 +1,86 @@
+package gavel.core.log;
+
+import gavel.core.host.Self;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Snapshot;
+import gavel.protocol.log.Block;
+import gavel.protocol.log.Chain;
+import java.util.List;
+
+/**
+ * This process's ledger and the disk behind it. A restart begins at the <i>base</i>, the checkpoint before the latest
+ * settlement, and so replays about one auction's blocks however old the cluster is.
+ */
+final class StoredLedger {
+    private final LogArchive archive;
+    private final Checkpoints checkpoints;
+    private final Chain chain;
+    private long base;
+
+    StoredLedger(Self self, LogArchive archive, Checkpoints checkpoints) {
+        this.archive = archive;
+        this.checkpoints = checkpoints;
+        this.chain = new Chain(self.cluster());
+        this.base = archive.base();
+        archive.replay(chain, () -> checkpoints.make(chain), this::applied);
+        keepListings();
+    }
+
+    Chain chain() {
+        return chain;
+    }
+
+    Ledger ledger() {
+        return chain.ledger();
+    }
+
+    long height() {
+        return chain.height();
+    }
+
+    long base() {
+        return base;
+    }
+
+    /** Applies the next block, which has been verified, and returns its size. */
+    int apply(Block block) {
+        chain.apply(block);
+        int bytes = archive.put(block);
+        applied();
+        return bytes;
+    }
+
+    /** Jumps to a later checkpoint, which has been verified with its pages. */
+    void install(CertifiedCheckpoint certified, List<byte[]> pages, Snapshot snapshot) {
+        chain.restore(certified.checkpoint(), snapshot);
+        keepListings();
+        archive.put(certified.checkpoint(), pages);
+        archive.put(height(), certified.certificate());
+        rebase(height());
+    }
+
+    /** A snapshot brings listings without their blocks, and a store of version 1 could lose one apart from its block. */
+    private void keepListings() {
+        ledger().unsettled().stream()
+                .filter(auction -> archive.listing(auction.id()).isEmpty())
+                .forEach(auction -> archive.put(auction.id(), auction.listing()));
+    }
+
+    private void applied() {
+        if (ledger().checkpointHeight() == height()) {
+            checkpoints.make(chain);
+        }
+        ledger().lastSettled()
+                .flatMap(auction -> ledger().ended(auction.id()))
+                .map(Ended::base)
+                .filter(height -> height > base && archive.computed(height).isPresent())
+                .ifPresent(this::rebase);
+    }
+
+    private void rebase(long height) {
+        base = height;
+        archive.setBase(height);
+    }
+}

@@ -1,0 +1,108 @@
+package gavel.core.receipt;
+
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Receipt;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A client's question about several entries, which is answered when each of them has been. */
+public final class ClientRequest {
+    private static final Answers.Answer PENDING = new Answers.Pending();
+    private static final int RETRY_AFTER_MS = 100;
+
+    /** Most requests are answered by the first. A client 20 ms away has each before it would send copies. */
+    private static final int[] NOTICES_AT_MS = {80, 130};
+
+    /** One entry's place in a request. It is answered exactly once. */
+    public record Seat(ClientRequest request, int index) {
+        void acknowledge(Receipt receipt) {
+            request.answer(index, new Answers.Acknowledged(request.position(receipt.next()), receipt.path()));
+        }
+
+        public void refuse(Reason reason) {
+            request.answer(index, refusal(reason));
+        }
+
+        public void pending() {
+            request.answer(index, PENDING);
+        }
+    }
+
+    private final List<CertifiedHeader> certificates = new ArrayList<>();
+    private final List<Answers.Answer> answers;
+    private final Consumer<Answers> reply;
+    private final long connection;
+    private int unanswered;
+    private Runnable notice = () -> {};
+    private int notices;
+    private long arrivedNs;
+    private boolean hasEntries;
+
+    public ClientRequest(int count, long connection, Consumer<Answers> reply) {
+        this.connection = connection;
+        this.answers = new ArrayList<>(Collections.nCopies(count, PENDING));
+        this.reply = reply;
+        this.unanswered = count;
+        replyIfDone();
+    }
+
+    public static Answers.Answer refusal(Reason reason) {
+        return new Answers.Refused(reason, reason.isAboutValidator() ? RETRY_AFTER_MS : 0);
+    }
+
+    public ClientRequest noticing(long nowNs, Sender sender) {
+        arrivedNs = nowNs;
+        hasEntries = true;
+        notice = sender.notice();
+        return this;
+    }
+
+    /** Only a process can tell that the wait is the whole cluster's, which its clients' copies would make longer. */
+    void waitsForAcks(long nowNs) {
+        if (notices < NOTICES_AT_MS.length
+                && TimeUnit.NANOSECONDS.toMillis(nowNs - arrivedNs) >= NOTICES_AT_MS[notices]) {
+            notices++;
+            notice.run();
+        }
+    }
+
+    /** 0 for a question about slots, which says itself how long it will wait. */
+    long entriesHeldNs(long nowNs) {
+        return hasEntries ? nowNs - arrivedNs : 0;
+    }
+
+    long connection() {
+        return connection;
+    }
+
+    public Seat seat(int index) {
+        return new Seat(this, index);
+    }
+
+    private int position(CertifiedHeader certificate) {
+        for (int i = certificates.size() - 1; i >= 0; i--) {
+            if (certificates.get(i).header().equals(certificate.header())) {
+                return i;
+            }
+        }
+        certificates.add(certificate);
+        return certificates.size() - 1;
+    }
+
+    private void answer(int index, Answers.Answer answer) {
+        answers.set(index, answer);
+        unanswered--;
+        replyIfDone();
+    }
+
+    private void replyIfDone() {
+        if (unanswered == 0) {
+            reply.accept(new Answers(certificates, answers));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package gavel.core.receipt;
+
+import gavel.core.host.Self;
+import gavel.core.lane.FirmLanes;
+import gavel.core.lane.LeafIndex;
+import gavel.core.lane.Replica;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Clients' questions about slots. One that can wait is held until the cut has settled it, so that a client whose entry
+ * validator failed at the close need ask only once. Any other about a slot that is not found is held until the book has
+ * caught up, since a receipt is given before the other processes have filed its batch.
+ */
+public final class Lookups {
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+    /** How long an entry that can go in no batch any more waits for word of a copy in the cut. */
+    private static final Duration FOR_THE_CUT = Duration.ofSeconds(8);
+
+    /** Past this, or its part of the {@link WaitingRoom}, a question is answered at once. */
+    static final int HELD_IN_ALL = 1 << 20;
+
+    /** An entry takes ten times a slot's memory. */
+    private static final int ENTRIES_HELD_IN_ALL = 1 << 16;
+
+    /** This room can be filled all through the bidding, when memory is shortest. */
+    private static final int HELD_FOR_THE_BOOK = 1 << 16;
+
+    private record Question(Digest slot, ClientRequest.Seat seat, long dueNs, Consumer<ClientRequest.Seat> ifAbsent) {}
+
+    private final Self self;
+    private final Replica replica;
+    private final SlotIndex index;
+    private final BookBarrier barrier;
+    private final Receipts receipts;
+    private final FirmLanes firm;
+    private final WaitingRoom forTheCut = new WaitingRoom();
+    private final WaitingRoom forTheBook = new WaitingRoom();
+    private final Queue<Question> held = new PriorityQueue<>((a, b) -> Long.signum(a.dueNs() - b.dueNs()));
+    private boolean looking;
+
+    public Lookups(
+            Self self, Replica replica, SlotIndex index, BookBarrier barrier, Receipts receipts, FirmLanes firm) {
+        this.self = self;
+        this.replica = replica;
+        this.index = index;
+        this.barrier = barrier;
+        this.receipts = receipts;
+        this.firm = firm;
+    }
+
+    public void ask(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
+        Optional<Consumer<Answers>> holding =
+                wait.isPositive() ? hold(slots.size(), HELD_IN_ALL, sender, reply) : Optional.empty();
+        if (holding.isPresent()) {
+            askEach(slots, wait, sender, holding.get());
+            return;
+        }
+        boolean mayBeBehind =
+                !firm.complete() && slots.stream().map(this::locate).anyMatch(Optional::isEmpty);
+        if (mayBeBehind && !wait.isPositive() && forTheBook.held() + slots.size() <= HELD_FOR_THE_BOOK) {
+            holding = forTheBook.enter(slots.size(), sender, reply);
+        }
+        holding.ifPresentOrElse(
+                later -> barrier.await(_ -> askEach(slots, Duration.ZERO, sender, later)),
+                () -> askEach(slots, Duration.ZERO, sender, reply));
+    }
+
+    private void askEach(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
+        ClientRequest request = new ClientRequest(slots.size(), sender.connection(), reply);
+        for (int i = 0; i < slots.size(); i++) {
+            ask(slots.get(i), request.seat(i), wait, ClientRequest.Seat::pending);
+        }
+    }
+
+    /** Takes room for a request whose entries may wait for the cut, if there is any. Its reply gives the room back. */
+    public Optional<Consumer<Answers>> holdEntries(int count, Sender sender, Consumer<Answers> reply) {
+        return firm.complete() ? Optional.of(reply) : hold(count, ENTRIES_HELD_IN_ALL, sender, reply);
+    }
+
+    /** The auction leaves memory, so no cut will come. */
+    public void stop() {
+        while (!held.isEmpty()) {
+            held.remove().seat().pending();
+        }
+    }
+
+    private Optional<Consumer<Answers>> hold(int count, int mostInAll, Sender sender, Consumer<Answers> reply) {
+        return held.size() + count > mostInAll ? Optional.empty() : forTheCut.enter(count, sender, reply);
+    }
+
+    /** Answers for an entry that can go in no batch any more: with the receipt of a copy in the cut, or as late. */
+    public void askOfTheCut(Digest slot, ClientRequest.Seat seat) {
+        // Until the seal, which is at most a moment away, a request has less time.
+        long leftNs = receipts.hasEnded()
+                ? receipts.leftNs(seat.request(), self.host().monotonicNs())
+                : FOR_THE_CUT.toNanos();
+        ask(slot, seat, Duration.ofNanos(Math.max(1, leftNs)), absent -> absent.refuse(Reason.CLOSED));
+    }
+
+    private void ask(Digest slot, ClientRequest.Seat seat, Duration wait, Consumer<ClientRequest.Seat> ifAbsent) {
+        Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
+        // The index has this process's own batch from its receipt on, and the certificate may come later.
+        boolean found = index.locate(slot).flatMap(this::certified).isPresent();
+        if (!wait.isPositive() || found || firm.complete()) {
+            answer(question, wait.isPositive());
+            return;
+        }
+        held.add(question);
+        if (!looking) {
+            looking = true;
+            self.repeat(BETWEEN_LOOKS, this::look);
+        }
+    }
+
+    private boolean look() {
+        boolean complete = firm.complete();
+        while (!held.isEmpty()
+                && (complete || self.host().monotonicNs() - held.element().dueNs() >= 0)) {
+            answer(held.remove(), complete);
+        }
+        looking = !held.isEmpty();
+        return looking;
+    }
+
+    /** @param complete whether a slot that is not found is not in the cut */
+    private void answer(Question question, boolean complete) {
+        ClientRequest.Seat seat = question.seat();
+        locate(question.slot())
+                .ifPresentOrElse(
+                        place -> receipts.lookUp(place, seat),
+                        complete ? () -> question.ifAbsent().accept(seat) : seat::pending);
+    }
+
+    private Optional<LeafIndex.Location> locate(Digest slot) {
+        // Until the cut, a stalled lane's last batches have receipts though they are not firm.
+        return index.locate(slot)
+                .or(() -> index.locateAhead(slot).filter(_ -> !replica.isCut()))
+                .flatMap(this::certified);
+    }
+
+    private Optional<LeafIndex.Location> certified(SlotIndex.Location at) {
+        long longAgoNs = self.host().monotonicNs() - FOR_THE_CUT.toNanos();
+        return replica.lane(at.lane())
+                .certified(at.batch())
+                .map(batch -> new LeafIndex.Location(batch, at.index(), longAgoNs));
+    }
+}

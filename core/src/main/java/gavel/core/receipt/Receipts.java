@@ -1,0 +1,500 @@
+package gavel.core.receipt;
+
+import gavel.core.host.Mark;
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
+import gavel.core.lane.Held;
+import gavel.core.lane.Lane;
+import gavel.core.lane.LeafIndex;
+import gavel.core.lane.Replica;
+import gavel.core.lane.RunningMedian;
+import gavel.core.message.LaneMessage;
+import gavel.protocol.lane.Acks;
+import gavel.protocol.lane.BatchId;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.quorum.Ballot;
+import gavel.protocol.quorum.Vote;
+import gavel.wire.MerkleTree;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clients that wait for a receipt, by batch, in any lane. Everyone's acks come to everyone, and are verified only
+ * for a batch that is waited on. For an older batch they are asked for again, so none is stored.
+ */
+public final class Receipts {
+    /** Why a wait has ended with no receipt. */
+    public enum Miss {
+        /** Another's lane is slow with a batch that is not firm, so the entry should go into this process's own. */
+        OVERDUE,
+        /** The entry may yet count, but no receipt is to be expected here soon. */
+        STALLED,
+        /** The cut leaves this batch out. */
+        EXCLUDED
+    }
+
+    /** @param hasEntry whether it brought the entry, and so has another way to a receipt */
+    private record Waiter(int index, ClientRequest.Seat seat, boolean hasEntry, Consumer<Miss> onMiss) {
+        boolean leavesAt(Miss miss) {
+            return hasEntry || miss != Miss.OVERDUE;
+        }
+    }
+
+    private record Issued(CertifiedHeader certificate, MerkleTree tree) {}
+
+    private static final class Wait {
+        final Held batch;
+        final long sinceNs;
+        final List<Waiter> waiters = new ArrayList<>();
+        final BitSet awaited = new BitSet(0);
+        final Map<Long, Ballot> ballots = new HashMap<>();
+        final Map<Integer, Integer> ballotsOpened = new HashMap<>();
+
+        /** By validator, since the acks were last asked for. Each may cost the check of a signature. */
+        final Map<Integer, Integer> acksTaken = new HashMap<>();
+
+        /** Set for a batch of this boot's own lane. */
+        @Nullable
+        Own own;
+
+        /** Set while only questions about an old batch wait for it. */
+        OldQuestions.@Nullable Place old;
+
+        long arrivedNs;
+        long askAtNs;
+        int asks;
+
+        Wait(Held batch, long nowNs) {
+            this.batch = batch;
+            this.sinceNs = nowNs;
+        }
+
+        List<Waiter> dismiss(Predicate<Waiter> leaves) {
+            List<Waiter> leaving = waiters.stream().filter(leaves).toList();
+            if (!leaving.isEmpty()) {
+                waiters.removeIf(leaves);
+                awaited.clear();
+                waiters.forEach(waiter -> awaited.set(waiter.index()));
+            }
+            return leaving;
+        }
+    }
+
+    /** @param wasAlone whether no earlier batch still awaited its receipts */
+    private record Own(MerkleTree tree, Runnable onReceipt, boolean wasAlone) {}
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
+
+    /** Taken for the usual wait until this process's own lane has shown one. */
+    private static final long FIRST_GUESS_NS = Duration.ofMillis(80).toNanos();
+
+    /** A look that comes this late shows that the process itself has stood still. */
+    private static final long PAUSE_NS = Duration.ofMillis(100).toNanos();
+
+    private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
+    private static final long STALLED_IF_SLOW_NS = Duration.ofSeconds(1).toNanos();
+    private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
+
+    /** How long the last batches' clients wait for the cut, and for the acks that follow it. */
+    private static final long CUT_GRACE_NS = Duration.ofSeconds(8).toNanos();
+
+    private static final int MOST_BATCHES = 8192;
+
+    /** For a whole batch, beyond which each entry still has one place. */
+    private static final int WAITERS_PER_ENTRY = 8;
+
+    /** An honest validator acks the aim, a record or two, a stalled lane's tip twice, the last instant, and the final stamp. */
+    private static final int STAMPS_PER_VALIDATOR = 7;
+
+    private static final int ACKS_PER_VALIDATOR = 4 * STAMPS_PER_VALIDATOR;
+    private static final int ISSUED_REMEMBERED = 1024;
+
+    private final Self self;
+    private final Replica replica;
+    private final long closeNs;
+    private final Consumer<Held> beforeAsking;
+    private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
+    private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
+    private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
+    private final AckCounter counter;
+    private final OldQuestions oldQuestions = new OldQuestions();
+    private final RecentAcks recent = new RecentAcks();
+    private final Deque<Wait> ownWaits = new ArrayDeque<>();
+    private final RunningMedian ownWaitNs = new RunningMedian();
+    private long ownReceiptNs;
+    private long ownTookNs;
+    private long aloneTookNs;
+    private long syncNs;
+    private OptionalLong endedNs = OptionalLong.empty();
+    private boolean looking;
+    private long lookedNs;
+    private long resumedNs;
+
+    public Receipts(Self self, Replica replica, long closeNs, Consumer<Held> beforeAsking) {
+        this.self = self;
+        this.replica = replica;
+        this.closeNs = closeNs;
+        this.beforeAsking = beforeAsking;
+        this.counter = new AckCounter(self.host());
+        this.ownReceiptNs = self.host().monotonicNs();
+        this.resumedNs = ownReceiptNs - PAUSE_NS;
+    }
+
+    /** Starts the wait for a batch that this process has just proposed. */
+    public void expect(Held batch, MerkleTree tree, Runnable onReceipt) {
+        Wait wait = open(batch, self.host().monotonicNs());
+        wait.own = new Own(tree, onReceipt, ownWaits.stream().noneMatch(this::isOpen));
+        wait.askAtNs = wait.sinceNs + 3 * usualNs();
+        ownWaits.addLast(wait);
+    }
+
+    /** Gives the seat its receipt, or else calls {@code onMiss}. */
+    public void await(LeafIndex.Location entry, ClientRequest.Seat seat, Consumer<Miss> onMiss) {
+        await(entry, new Waiter(entry.index(), seat, true, onMiss));
+    }
+
+    /** The same for a question about a slot. It waits for a batch that is not firm, too. */
+    void lookUp(LeafIndex.Location entry, ClientRequest.Seat seat) {
+        await(entry, new Waiter(entry.index(), seat, false, _ -> seat.pending()));
+    }
+
+    private void await(LeafIndex.Location entry, Waiter waiter) {
+        ClientRequest.Seat seat = waiter.seat();
+        Held batch = entry.batch();
+        Issued known = issued.get(batch.id());
+        if (known != null) {
+            acknowledge(seat, known, entry.index());
+            return;
+        }
+        Wait wait = waits.get(placeOf(batch));
+        boolean isNew = wait == null;
+        boolean isOld = self.host().monotonicNs() - entry.arrivedNs() >= HOPELESS_NS;
+        if (wait == null) {
+            OldQuestions.Place place = isOld ? oldQuestions.enter(seat.request().connection()) : null;
+            if (isOld ? place != null : waits.size() - oldQuestions.count() < MOST_BATCHES) {
+                wait = open(batch, entry.arrivedNs());
+                wait.old = place;
+            }
+        } else if (!isOld) {
+            leaveOldQuestions(wait);
+        }
+        if (wait == null
+                || (wait.awaited.get(entry.index()) && wait.waiters.size() >= WAITERS_PER_ENTRY * batch.weight())) {
+            waiter.onMiss().accept(Miss.STALLED);
+        } else if (!wait.batch.id().equals(batch.id())) {
+            waiter.onMiss().accept(Miss.OVERDUE);
+        } else {
+            wait.waiters.add(waiter);
+            wait.awaited.set(entry.index());
+            if (isNew) {
+                countHeard(wait);
+            }
+        }
+    }
+
+    public void onAcks(int sender, Acks acks) {
+        recent.add(sender, acks, self.host().monotonicNs());
+        for (int i = 0; i < acks.count(); i++) {
+            if (waitsByOwner.containsKey(acks.owner(i))) {
+                Acks.Ack ack = acks.ack(i);
+                Wait wait = waits.get(
+                        new LaneMessage.Height(ack.claim().lane(), ack.claim().number()));
+                if (wait != null) {
+                    count(wait, ack.claim().stampNs(), acks.vote(sender, ack));
+                }
+            }
+        }
+    }
+
+    /** How long the oldest batch of this process's own lane has been without its receipts, or 0. */
+    long ownAgeNs() {
+        while (!ownWaits.isEmpty() && !isOpen(ownWaits.getFirst())) {
+            ownWaits.removeFirst();
+        }
+        return ownWaits.isEmpty() ? 0 : self.host().monotonicNs() - ownWaits.getFirst().sinceNs;
+    }
+
+    /**
+     * Whether this process's own lane has waited too long for its oldest receipt. One that is always slow may wait
+     * longer, since that is most often the network's pace, and its clients would fare no better elsewhere. But on full
+     * machines all that it takes makes the wait longer, until every entry has been copied into other lanes. So it may not
+     * with over a batch out, and past a second only while this process keeps up and a batch alone was slow too.
+     */
+    public boolean isStalled() {
+        long ageNs = ownAgeNs();
+        long nowNs = self.host().monotonicNs();
+        boolean keepsUp = nowNs - lookedNs < PAUSE_NS && nowNs - resumedNs > ageNs;
+        long longestNs = Math.max(STALLED_IF_SLOW_NS, keepsUp ? 2 * aloneTookNs : 0);
+        return ageNs >= Math.clamp(2 * ownWaitNs.value(), STALLED_NS, longestNs)
+                || (ageNs >= STALLED_NS && ownEntriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
+    }
+
+    private int ownEntriesOut() {
+        return ownWaits.stream()
+                .filter(this::isOpen)
+                .mapToInt(wait -> wait.batch.header().count())
+                .sum();
+    }
+
+    /** Until there has been a receipt, this process's own disk is the only guide to how long its peers must be silent. */
+    public void syncTook(long ns) {
+        syncNs = ns;
+    }
+
+    /** Whether those that this process has not heard for a while, with a batch out, could be a quorum without it. */
+    public boolean isCutOff() {
+        long nowNs = self.host().monotonicNs();
+        // What its peers said while it stood still has yet to be read.
+        if (looking && (nowNs - lookedNs >= PAUSE_NS || nowNs - resumedNs < PAUSE_NS / 2)) {
+            return false;
+        }
+        long ageNs = ownAgeNs();
+        // A certificate shows that a quorum did answer, and in a quiet auction it may then be silent until a heartbeat.
+        boolean answered = ageNs > 0 && isCertified(ownWaits.getFirst().batch);
+        long silenceNs =
+                (answered ? 4 : 2) * Math.max(usualNs(), FIRST_GUESS_NS + (ownWaitNs.isEmpty() ? 2 * syncNs : 0));
+        return !self.liveness().hasQuorum()
+                || (ageNs >= silenceNs
+                        && self.cluster().size() - self.liveness().heardWithin(silenceNs)
+                                >= self.cluster().quorum());
+    }
+
+    /** Bidding is over here. What has left this process may still get its receipts, unless it was cancelled. */
+    public void end(boolean cancelled) {
+        long nowNs = self.host().monotonicNs();
+        endedNs = OptionalLong.of(cancelled ? nowNs - CUT_GRACE_NS : endedNs.orElse(nowNs));
+    }
+
+    boolean hasEnded() {
+        return endedNs.isPresent();
+    }
+
+    /** How much longer a request with entries may be held. They may go from one wait to another, and all of those count. */
+    long leftNs(ClientRequest request, long nowNs) {
+        long heldNs = request.entriesHeldNs(nowNs);
+        return endedNs.isEmpty() ? HOPELESS_NS - heldNs : CUT_GRACE_NS - Math.min(heldNs, nowNs - endedNs.getAsLong());
+    }
+
+    /** The cut is in the log, so acks can be had again. */
+    public void cut() {
+        for (Wait wait : waits.values()) {
+            wait.asks = 0;
+            wait.askAtNs = self.host().monotonicNs() + usualNs() / 2;
+        }
+    }
+
+    private Wait open(Held batch, long arrivedNs) {
+        Wait wait = new Wait(batch, self.host().monotonicNs());
+        wait.arrivedNs = arrivedNs;
+        wait.askAtNs = arrivedNs + usualNs() * 3 / 2;
+        waits.put(placeOf(batch), wait);
+        waitsByOwner.merge(batch.lane().owner(), 1, Integer::sum);
+        if (!looking) {
+            looking = true;
+            lookedNs = wait.sinceNs;
+            self.repeat(BETWEEN_LOOKS, this::look);
+        }
+        return wait;
+    }
+
+    private void close(Wait wait) {
+        if (waits.remove(placeOf(wait.batch), wait)) {
+            leaveOldQuestions(wait);
+            waitsByOwner.computeIfPresent(wait.batch.lane().owner(), (_, count) -> count > 1 ? count - 1 : null);
+        }
+    }
+
+    private static void leaveOldQuestions(Wait wait) {
+        if (wait.old != null) {
+            wait.old.leave();
+            wait.old = null;
+        }
+    }
+
+    private void countHeard(Wait wait) {
+        recent.find(wait.batch.id(), wait.arrivedNs, (stampNs, vote) -> {
+            if (isOpen(wait)) {
+                count(wait, stampNs, vote);
+            }
+        });
+    }
+
+    private void count(Wait wait, long stampNs, Vote vote) {
+        if (wait.acksTaken.merge(vote.validator(), 1, Integer::sum) > ACKS_PER_VALIDATOR) {
+            return;
+        }
+        Ballot ballot = wait.ballots.get(stampNs);
+        if (ballot == null) {
+            if (wait.ballotsOpened.merge(vote.validator(), 1, Integer::sum) > STAMPS_PER_VALIDATOR) {
+                return;
+            }
+            ballot = new Ballot(
+                    self.cluster(), self.shard(), header(wait, stampNs).digest());
+            wait.ballots.put(stampNs, ballot);
+        }
+        // A quorum has acked, but not one stamp. The usual wait is no guide here, since an outage leaves it long.
+        long soonNs = self.host().monotonicNs() + FIRST_GUESS_NS / 2;
+        if (wait.asks == 0
+                && wait.ballots.size() > 1
+                && wait.acksTaken.size() >= self.cluster().quorum()
+                && wait.askAtNs - soonNs > 0) {
+            wait.askAtNs = soonNs;
+        }
+        if (ballot.offer(vote.validator(), vote)) {
+            counter.add(ballot, wait.own != null, acks -> {
+                if (isOpen(wait)) {
+                    issue(wait, new CertifiedHeader(header(wait, stampNs), acks));
+                }
+            });
+        }
+    }
+
+    private void issue(Wait wait, CertifiedHeader certificate) {
+        Own own = wait.own;
+        Issued receipts =
+                new Issued(certificate, own == null ? wait.batch.entries().tree() : own.tree());
+        close(wait);
+        issued.put(wait.batch.id(), receipts);
+        if (issued.size() > ISSUED_REMEMBERED) {
+            issued.pollFirstEntry();
+        }
+        wait.waiters.forEach(waiter -> acknowledge(waiter.seat(), receipts, waiter.index()));
+        self.host().mark(own == null ? Mark.RECEIPTS_FOR_ANOTHER_LANE : Mark.RECEIPTS_FOR_ITS_OWN_LANE);
+        if (replica.isCut()) {
+            self.host().mark(Mark.RECEIPTS_FROM_THE_CUT);
+        }
+        if (own != null) {
+            ownReceiptNs = self.host().monotonicNs();
+            ownTookNs = ownReceiptNs - wait.sinceNs;
+            ownWaitNs.add(ownTookNs);
+            aloneTookNs = own.wasAlone() ? ownTookNs : aloneTookNs;
+            own.onReceipt().run();
+            // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between
+            // stamps.
+            long soonNs = self.host().monotonicNs() + usualNs() / 2;
+            ownWaits.stream()
+                    .takeWhile(earlier -> earlier.batch.number() < wait.batch.number())
+                    .filter(earlier -> earlier.askAtNs - soonNs > 0 && earlier.asks == 0)
+                    .forEach(earlier -> earlier.askAtNs = soonNs);
+        }
+    }
+
+    private boolean look() {
+        long nowNs = self.host().monotonicNs();
+        resumedNs = nowNs - lookedNs >= PAUSE_NS ? nowNs : resumedNs;
+        lookedNs = nowNs;
+        boolean cutOff = isCutOff();
+        // A stall of the whole cluster lengthens this too, so that copies do not feed it.
+        long patienceNs = Math.max(usualNs(), ownAgeNs()) * 3 / 2;
+        // Peers whose clocks differ may ack different stamps and fall silent. They are asked before that looks like a
+        // cut-off.
+        boolean quiet = self.liveness().heardWithin(usualNs()) < self.cluster().quorum();
+        List<LaneMessage.Height> unacked = new ArrayList<>();
+        for (Wait wait : List.copyOf(waits.values())) {
+            if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
+                continue;
+            }
+            // An owner that has stopped will neither send its batch to those that lack it, nor record its stamp.
+            boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), FIRST_GUESS_NS);
+            Optional<Miss> miss = miss(wait, nowNs, orphaned ? 0 : patienceNs, cutOff);
+            List<Waiter> leaving = miss.map(why -> wait.dismiss(waiter -> waiter.leavesAt(why)))
+                    .orElse(List.of());
+            List<Waiter> spent = wait.dismiss(waiter -> leftNs(waiter.seat().request(), nowNs) <= 0);
+            boolean lasts = miss.isEmpty() || !wait.waiters.isEmpty() || (wait.own != null && endedNs.isEmpty());
+            if (!lasts) {
+                close(wait);
+            } else if ((nowNs - wait.askAtNs >= 0 || (quiet && wait.asks == 0))
+                    && isWorthAsking(wait, nowNs - patienceNs)
+                    && (wait.old == null || wait.old.takeTurn())) {
+                wait.askAtNs = nowNs + (usualNs() << Math.min(wait.asks++, 3));
+                wait.acksTaken.clear();
+                unacked.add(placeOf(wait.batch));
+                if (wait.own == null) {
+                    beforeAsking.accept(wait.batch);
+                }
+            }
+            wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
+            leaving.forEach(waiter -> waiter.onMiss().accept(miss.orElseThrow()));
+            spent.forEach(waiter -> waiter.onMiss().accept(Miss.STALLED));
+        }
+        if (!unacked.isEmpty()) {
+            self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));
+        }
+        long oldestNs = endedNs.isEmpty() ? ownAgeNs() : 0;
+        self.unackedFor(oldestNs);
+        // A lane that has turned clients away is soon empty, and no quicker for that.
+        long latestNs = endedNs.isEmpty() && nowNs - ownReceiptNs < Math.min(ownTookNs, STALLED_NS) ? ownTookNs : 0;
+        self.receiptsTake(Math.max(oldestNs, latestNs));
+        looking = !waits.isEmpty() || latestNs > 0;
+        return looking;
+    }
+
+    private Optional<Miss> miss(Wait wait, long nowNs, long patienceNs, boolean cutOff) {
+        Lane lane = replica.lane(wait.batch.lane());
+        if (replica.isCut()
+                && lane.held() >= Math.min(lane.goal(), wait.batch.number())
+                && !lane.isFirm(wait.batch.id())) {
+            return Optional.of(Miss.EXCLUDED);
+        }
+        if (endedNs.isPresent()) {
+            long sinceNs = replica.isCut() ? Math.max(endedNs.getAsLong(), wait.sinceNs) : endedNs.getAsLong();
+            return nowNs - sinceNs >= CUT_GRACE_NS ? Optional.of(Miss.STALLED) : Optional.empty();
+        }
+        // A lane that is merely slow keeps its clients: sent away, they would wait on the same batch elsewhere.
+        if (cutOff || nowNs - wait.sinceNs >= HOPELESS_NS) {
+            return Optional.of(Miss.STALLED);
+        }
+        // Near the close there is no time for both a wait and a batch, and only a certified batch is sure to be in.
+        boolean isLate = !isCertified(wait.batch) && closeNs - self.host().wallNs() < patienceNs;
+        return wait.own == null && !lane.isFirm(wait.batch.id()) && (isLate || nowNs - wait.arrivedNs >= patienceNs)
+                ? Optional.of(Miss.OVERDUE)
+                : Optional.empty();
+    }
+
+    /** Every peer signs again what is asked for, so another's batch is not while this process's own lane is as slow. */
+    private boolean isWorthAsking(Wait wait, long overdueNs) {
+        return (endedNs.isEmpty() ? wait.own != null || overdueNs - wait.arrivedNs >= 0 : replica.isCut())
+                && isCertified(wait.batch);
+    }
+
+    private boolean isCertified(Held batch) {
+        return replica.lane(batch.lane()).isCertified(batch.id());
+    }
+
+    public long usualNs() {
+        return ownWaitNs.isEmpty()
+                ? FIRST_GUESS_NS
+                : Math.clamp(ownWaitNs.value(), FIRST_GUESS_NS / 2, HOPELESS_NS / 8);
+    }
+
+    private boolean isOpen(Wait wait) {
+        return wait.equals(waits.get(placeOf(wait.batch)));
+    }
+
+    private static void acknowledge(ClientRequest.Seat seat, Issued receipts, int index) {
+        seat.acknowledge(new Receipt(receipts.certificate(), receipts.tree().path(index)));
+    }
+
+    private static ReceiptHeader header(Wait wait, long stampNs) {
+        return ReceiptHeader.acknowledging(wait.batch.header(), wait.batch.id().digest(), stampNs);
+    }
+
+    private static LaneMessage.Height placeOf(Held batch) {
+        return new LaneMessage.Height(batch.lane(), batch.number());
+    }
+}

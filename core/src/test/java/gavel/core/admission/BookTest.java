@@ -1,0 +1,159 @@
+package gavel.core.admission;
+
+import static gavel.core.bidding.Batches.ACCOUNT;
+import static gavel.core.bidding.Batches.PENNILESS;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.bidOn;
+import static gavel.core.bidding.Batches.slot;
+import static gavel.core.bidding.Batches.withdrawal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.receipt.SlotIndex;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Money;
+import gavel.protocol.bid.AccountLines;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BookTest {
+    private static final VerifyingKey KEY = ACCOUNT.key().verifyingKey();
+
+    private final Random random = new Random(1);
+    private final Book book = new Book(new SlotIndex(1), 1);
+
+    @Test
+    void inAnyOrderAndWithCopiesAKeyHoldsWhatTheRulesLeaveStanding() {
+        List<Entries> entries = rivals();
+        for (int round = 0; round < 200; round++) {
+            Book fresh = new Book(new SlotIndex(round), round);
+            Set<Entries> counted = new HashSet<>();
+            for (int step = 0; step < 30; step++) {
+                Entries entry = entries.get(random.nextInt(entries.size()));
+                long beforeCents = fresh.heldCents(entry.key(0));
+                Book.Effect effect = fresh.effect(slot(entry), entry, 0);
+                fresh.count(slot(entry), entry, 0);
+
+                assertThat(effect.isCopy()).isNotEqualTo(counted.add(entry));
+                assertThat(effect.addedCents()).isEqualTo(Math.max(0, fresh.heldCents(entry.key(0)) - beforeCents));
+                assertThat(fresh.heldCents(KEY)).isEqualTo(standingCents(counted));
+            }
+        }
+    }
+
+    @Test
+    void itHoldsEnoughForWhicheverDoubtsTheCutKeepsAndIsExactOnceTheyAreCertain() {
+        List<Entries> entries = rivals();
+        for (int round = 0; round < 200; round++) {
+            Book fresh = new Book(new SlotIndex(round), round);
+            Set<Entries> certain = new HashSet<>();
+            List<Entries> doubts = new ArrayList<>();
+            for (int step = 0; step < 20; step++) {
+                Entries entry = entries.get(random.nextInt(entries.size()));
+                if (random.nextBoolean()) {
+                    fresh.count(slot(entry), entry, 0);
+                    certain.add(entry);
+                } else {
+                    fresh.hold(slot(entry), entry, 0);
+                    doubts.add(entry);
+                }
+                Set<Entries> cut = new HashSet<>(certain);
+                doubts.stream().filter(_ -> random.nextBoolean()).forEach(cut::add);
+                assertThat(fresh.heldCents(KEY)).isGreaterThanOrEqualTo(standingCents(cut));
+            }
+            doubts.forEach(entry -> fresh.count(slot(entry), entry, 0));
+            certain.addAll(doubts);
+            assertThat(fresh.heldCents(KEY)).isEqualTo(standingCents(certain));
+            assertThat(fresh.changeCount(KEY)).isPresent();
+        }
+    }
+
+    @Test
+    void anEntryIsAChangeOnlyIfItTakesThePlaceOfADeposit() {
+        Entries first = bidOn(1, 5, 7);
+        Entries lower = bidOn(1, 6, 3);
+        assertThat(kindOf(withdrawal(1, 6))).isEqualTo(Book.Kind.GUARD);
+        count(first);
+        assertThat(Stream.of(lower, withdrawal(1, 5), bidOn(1, 4, 9), withdrawal(1, 4), bidOn(2, 6, 3))
+                        .map(this::kindOf))
+                .containsExactly(Book.Kind.CHANGE, Book.Kind.CHANGE, Book.Kind.BID, Book.Kind.GUARD, Book.Kind.BID);
+        count(lower);
+        assertThat(Stream.of(first, lower).map(this::kindOf))
+                .as("a copy keeps its kind")
+                .containsExactly(Book.Kind.BID, Book.Kind.CHANGE);
+    }
+
+    /** It passed no check of the funds, so it must not buy its copies the room of a large trader. */
+    @Test
+    void aCopyOfAnOverriddenEntryHasNoDeposit() {
+        Entries late = bidOn(1, 1, Money.MAX.cents());
+        count(withdrawal(1, 2));
+        count(late);
+        assertThat(book.effect(slot(late), late, 0).depositCents()).isZero();
+        assertThat(book.funded(KEY)).isEqualTo(new Book.Funded(0, 0));
+    }
+
+    @Test
+    void theCountOfChangesIsUnknownWhileAWithdrawalIsInDoubt() {
+        count(bidOn(1, 1, 7));
+        Entries withdrawal = withdrawal(1, 2);
+        assertThat(book.changeCount(KEY)).hasValue(0);
+        book.hold(slot(withdrawal), withdrawal, 0);
+        assertThat(book.changeCount(KEY)).isEmpty();
+        count(withdrawal);
+        assertThat(book.changeCount(KEY)).hasValue(1);
+    }
+
+    @Test
+    void theLargestDepositsDoNotOverflow() {
+        Entries largest = bid(Money.MAX.cents());
+        for (int i = 1; i <= 3_000; i++) {
+            book.count(new Digest(i, 0, 0, 0), largest, 0);
+        }
+        assertThat(book.heldCents(KEY)).isEqualTo(DepositCounter.MAX_HELD_CENTS);
+        assertThat(book.funded(KEY).cents()).isPositive();
+    }
+
+    /** Of two keys on a few lines, with many equal revisions. */
+    private List<Entries> rivals() {
+        Entries plain = bid(50);
+        List<Line> lines = List.of(Line.FIRST, Line.numbered(2), Line.startOf(slot(plain)));
+        List<Entries> entries = new ArrayList<>(List.of(plain));
+        while (entries.size() < 60) {
+            Sealer.Bidder bidder = random.nextInt(4) == 0 ? PENNILESS : ACCOUNT;
+            Line line = lines.get(random.nextInt(lines.size()));
+            int revision = random.nextInt(4);
+            entries.add(
+                    random.nextInt(5) == 0
+                            ? withdrawal(bidder, line, revision)
+                            : bidOn(bidder, line, revision, random.nextInt(100)));
+        }
+        return entries;
+    }
+
+    private static long standingCents(Collection<Entries> entries) {
+        return new AccountLines(entries.stream()
+                        .filter(entry -> entry.key(0).equals(KEY))
+                        .map(entry -> AccountLines.Entry.of(entry, 0, slot(entry), Amounts.UNOPENABLE))
+                        .toList())
+                .standingDepositsCents();
+    }
+
+    private void count(Entries entry) {
+        book.count(slot(entry), entry, 0);
+    }
+
+    private Book.Kind kindOf(Entries entry) {
+        return book.effect(slot(entry), entry, 0).kind();
+    }
+}
