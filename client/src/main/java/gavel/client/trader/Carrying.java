@@ -1,5 +1,8 @@
 package gavel.client.trader;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -22,6 +25,7 @@ final class Carrying {
 
     private final Planner planner;
     private final View view;
+    private final Map<String, Boolean> hasNewLine = new HashMap<>();
 
     Carrying(Planner planner) {
         this.planner = planner;
@@ -109,11 +113,19 @@ final class Carrying {
         return view.counts(word) || word.isWithdrawal() ? word.deposit : planner.depositAfter(word);
     }
 
+    /** A machine that has only the new key cannot tell which lines the old one gave to further bids. */
+    private boolean hasNewLine(String lot) {
+        return view.on(lot).stream().anyMatch(line -> line.all().stream().noneMatch(view::hasOldKey));
+    }
+
     private void again(LineView line, Word last, Set<LineId> leftOut) {
         Check check = check(line, last, UnaryOperator.identity());
         List<Slip> slips = new ArrayList<>(check.slips());
         if (!view.counts(last) && !last.isWithdrawal()) {
             planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
+        }
+        if (last.amount.isPresent() && view.hasOldKey(last) && hasNewLine.computeIfAbsent(line.id().lot(), this::hasNewLine)) {
+            slips.add(Planner.slip(Slip.Kind.FURTHER, last.slot.toString(), "you have bid on its lot with the new key, and that may be the same bid"));
         }
         Optional<String> why = check.obstacle()
                 .or(() -> slips.stream()

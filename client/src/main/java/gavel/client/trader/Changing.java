@@ -122,7 +122,7 @@ final class Changing {
         Finder.Found found = finder.find(name, claimed);
         String lot = name.lot().isEmpty() ? name.which() : name.lot();
         if (found.lines().stream().anyMatch(LineView::isLive)) {
-            return only(name, found.lines()).flatMap(line -> withdraw(name, line));
+            return only(name, found.lines()).map(line -> withdraw(name, line));
         }
         Stream<LineView> lines = found.lines().stream();
         if (planner.unlisted(lot).isEmpty() && mayMeanUnseenBid(name, lot)) {
@@ -133,7 +133,7 @@ final class Changing {
         }
         Optional<LineView> line = lines.filter(it -> !claimed.contains(it.id())).findFirst();
         if (line.isPresent()) {
-            return only(name, List.of(line.get())).flatMap(it -> withdraw(name, it));
+            return only(name, List.of(line.get())).map(it -> withdraw(name, it));
         }
         if (found.lines().isEmpty() && !found.former().isEmpty()) {
             return Optional.of(passOver(name, found.former().getFirst()));
@@ -149,17 +149,13 @@ final class Changing {
                         || view.on(lot).stream().allMatch(line -> line.shown().isEmpty()));
     }
 
-    private Optional<Step> withdraw(BidName name, LineView line) {
-        Optional<String> unlisted = planner.unlisted(line.id().lot());
-        if (unlisted.isPresent()) {
-            return mistake(name, unlisted.get() + ", so this bid is not placed again");
-        }
+    private Step withdraw(BidName name, LineView line) {
         Optional<Word> old = line.top().or(line::suspect);
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
         long mark = old.map(planner::markAfter)
                 .orElseGet(() -> planner.mark(line.id().lot(), reference));
         planner.say(line, Optional.empty(), Money.ZERO, mark, reference);
-        return Optional.of(Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of()));
+        return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());
     }
 
     /** The bid is gone, and a new one has its line. That must count, or the old one may still stand. */

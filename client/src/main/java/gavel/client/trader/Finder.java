@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import java.util.function.Predicate;
+
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -55,8 +57,12 @@ final class Finder {
                 (present ? lines : former).add(line);
             }
         }
-        List<LineView> live = lines.stream().filter(LineView::isLive).toList();
-        return new Found(live.isEmpty() ? List.copyOf(lines) : live, List.copyOf(former));
+        List<LineView> likeliest = Stream.<Predicate<LineView>>of(LineView::hasOwnBid, LineView::isLive)
+                .map(test -> lines.stream().filter(test).toList())
+                .filter(some -> !some.isEmpty())
+                .findFirst()
+                .orElseGet(() -> List.copyOf(lines));
+        return new Found(likeliest, List.copyOf(former));
     }
 
     /** The entries whose slots begin so, on any lot if that is empty. */

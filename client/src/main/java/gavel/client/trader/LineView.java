@@ -73,9 +73,9 @@ final class LineView {
         return words.subList(0, words.indexOf(word) + 1);
     }
 
-    /** The word that this one overrides. */
-    Optional<Word> below(Word word) {
-        return words.stream().dropWhile(other -> !other.equals(word)).skip(1).findFirst();
+    /** The words that this one overrides, highest first. */
+    Stream<Word> below(Word word) {
+        return words.stream().dropWhile(other -> !other.equals(word)).skip(1);
     }
 
     /** Whether the last word is a bid. */
@@ -85,9 +85,17 @@ final class LineView {
 
     /** Whether there is a bid to change: one that may stand, or that may be placed again. */
     boolean isLive() {
-        return isWanted()
-                || possibleBid().isPresent()
-                || suspect.filter(word -> !word.isWithdrawal()).isPresent();
+        return hasOwnBid() || suspect.filter(word -> !word.isWithdrawal()).isPresent();
+    }
+
+    /** The same without what may be a thief's. */
+    boolean hasOwnBid() {
+        return isWanted() || possibleBid().isPresent();
+    }
+
+    /** Whether it has a last word under the key that the auction takes. */
+    boolean hasPresentKey() {
+        return top().filter(word -> !view.hasOldKey(word)).isPresent();
     }
 
     /** The highest bid that stands if just the right entries in doubt arrive. */
@@ -146,10 +154,7 @@ final class LineView {
         return view.counts(word)
                 ? !word.hasFailed() && !word.listing.isOld()
                 : view.isOpen()
-                        && view.present()
-                                .terms()
-                                .filter(it -> it.lot(id.lot()).isEmpty())
-                                .isEmpty()
+                        && view.isListed(id.lot())
                         && (word.isWithdrawal() || possibleBid().isPresent());
     }
 

@@ -79,7 +79,7 @@ final class Placing {
             for (LineView line : view.on(lot)) {
                 line.top().filter(_ -> line.isWanted()).ifPresent(top -> wantedByMark.put(top.mark, top));
                 for (Word word : line.all()) {
-                    if (word.amount.isPresent() && (word.isOwn() || !word.isVoided())) {
+                    if (word.amount.isPresent()) {
                         for (Optional<Money> deposit : List.of(Optional.of(word.deposit), Optional.<Money>empty())) {
                             everSaid.computeIfAbsent(
                                             new Said(word.amount.get(), word.mark, deposit), _ -> new LinkedHashSet<>())
@@ -125,12 +125,12 @@ final class Placing {
         /** Plans the row as a repeat, if a line has had its words that none of its twins has taken. */
         private boolean repeats(int row, Optional<Money> deposit, Set<Line> numbered) {
             Wish wish = wishes.get(row);
-            // A twin that was withdrawn must not hide one that stands.
+            // Neither a twin under an old key nor one that was withdrawn may hide one that stands.
             Iterator<LineView> lines = unmatched.computeIfAbsent(
                     Map.entry(twins(wish), deposit),
                     _ -> thatHaveHad(wish, deposit)
                             .flatMap(Set::stream)
-                            .sorted(Comparator.comparing(line -> !line.isWanted()))
+                            .sorted(Comparator.comparing(LineView::hasPresentKey).thenComparing(LineView::isWanted).reversed())
                             .iterator());
             while (lines.hasNext()) {
                 LineView line = lines.next();
@@ -158,6 +158,10 @@ final class Placing {
                 seal(row, line, List.of(), same ? List.of() : List.of(Carrying.oldKey(suspect.get(), where)));
                 return;
             }
+            if (line.top().isEmpty()) {
+                seal(row, line, List.of(), List.of());
+                return;
+            }
             Word top = line.top().orElseThrow();
             boolean stands = says(top, wish);
             Carrying.Check check = carrying.check(line, top, where);
@@ -165,6 +169,13 @@ final class Placing {
                     && line.all().stream().noneMatch(word -> wish.deposit().equals(Optional.of(word.deposit)));
             if (stands && !view.counts(top) && (newDeposit || check.obstacle().isPresent())) {
                 seal(row, line, List.of(), List.of());
+                return;
+            } else if (!stands && line.isWanted() && !view.counts(top) && line.possibleBid().isEmpty()) {
+                // A file places no amount that it does not have.
+                String why = "it was replaced by a bid%s, which waits to be placed again or replaced"
+                        .formatted(top.amount.map(amount -> " of " + amount).orElse(""));
+                Step step = Planner.step(Action.PASS_OVER, line, wish.reference(), Optional.of(wish.amount()), top.deposit, List.of());
+                steps.put(row, step.leftOut(Optional.of(why)));
                 return;
             } else if (stands && newDeposit) {
                 planner.mistake(

@@ -1,5 +1,8 @@
 package gavel.client.trader;
 
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
@@ -12,25 +15,12 @@ import java.util.stream.Stream;
 final class Renewal {
     private Renewal() {}
 
-    /** A change names its bids by their lines, since its lot or reference may mean another bid by now. */
+    /** Each name of a change is held to the line that it found, since a lot alone may mean another line by now. */
     static Request pinned(Request request, Outcome first) {
-        List<Step> steps = first.rows().stream()
-                .map(Outcome.Row::step)
-                .filter(Renewal::isRenewed)
-                .toList();
         return switch (request) {
-            case Request.Replace _ ->
-                new Request.Replace(steps.stream()
-                        .map(step -> new Repricing(
-                                name(step),
-                                step.amount().orElseThrow(),
-                                Optional.of(step.deposit())
-                                        .filter(it -> !step.from()
-                                                .map(OwnBid::deposit)
-                                                .equals(Optional.of(it)))))
-                        .toList());
-            case Request.Withdraw _ ->
-                new Request.Withdraw(steps.stream().map(Renewal::name).toList());
+            case Request.Replace(List<Repricing> rows) ->
+                new Request.Replace(pinned(rows, first, (row, step) -> new Repricing(pinned(row.bid(), step), row.amount(), row.deposit())));
+            case Request.Withdraw(List<BidName> names) -> new Request.Withdraw(pinned(names, first, Renewal::pinned));
             case Request.Place _, Request.Again _ -> request;
         };
     }
@@ -63,7 +53,14 @@ final class Renewal {
         return step.action() != Action.LEAVE_OUT && step.action() != Action.PASS_OVER;
     }
 
-    private static BidName name(Step step) {
-        return BidName.onLine(step.lot(), step.line());
+    private static <T> List<T> pinned(List<T> rows, Outcome first, BiFunction<T, Step, T> pin) {
+        return IntStream.range(0, rows.size())
+                .filter(i -> isRenewed(first.rows().get(i).step()))
+                .mapToObj(i -> pin.apply(rows.get(i), first.rows().get(i).step()))
+                .toList();
+    }
+
+    private static BidName pinned(BidName name, Step step) {
+        return new BidName(name.which(), step.lot(), name.reference(), step.line(), name.row());
     }
 }

@@ -140,6 +140,10 @@ final class Survey {
         if (shortfall.isPresent() || mayHaveNews()) {
             var _ = trader.auctions();
         }
+        if (info().stage() == Stage.CANCELLED) {
+            // Its entries may need no reading, and a change that is kept for its next listing still needs the time.
+            var _ = Futures.await(trader.client.clock().readNs().exceptionally(_ -> 0L));
+        }
         boolean unseen = false;
         for (AuctionInfo listing : startDue(reads)) {
             Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));

@@ -24,8 +24,8 @@ final class Terms {
         return Optional.ofNullable(positions.get(name)).map(listing.lots()::get);
     }
 
-    /** Of a lot that is listed. */
+    /** One that is not listed has the position after the last, which no validator takes. */
     int position(String name) {
-        return Objects.requireNonNull(positions.get(name));
+        return positions.getOrDefault(name, positions.size());
     }
 }

@@ -75,14 +75,27 @@ final class Verdicts {
     List<String> undone() {
         return planned.steps().stream()
                 .flatMap(step -> Optional.ofNullable(words.get(line(step)))
-                        .filter(word -> sealed.contains(word) && !word.isWithdrawal())
-                        .flatMap(word -> view.line(word.id).below(word).filter(old -> !old.saysTheSame(word)))
-                        .filter(old -> !step.latest().equals(Optional.of(old.slot)))
-                        .filter(old -> old.isWithdrawal() || step.action() == Action.PLACE)
-                        .map(old -> "the bid on %s was sent without a read, and overrides another machine's %s"
-                                .formatted(step.lot(), old.isWithdrawal() ? "withdrawal" : "bid"))
+                        .filter(sealed::contains)
+                        .flatMap(word -> undone(step, word))
+                        .map(what -> "the instruction for %s was sent without a read, and overrides another machine's %s"
+                                .formatted(step.lot(), what))
                         .stream())
                 .toList();
+    }
+
+    /** A change is meant to override its own bid's amounts, and no more. */
+    private Optional<String> undone(Step step, Word word) {
+        List<Word> unseen = view.line(word.id).below(word)
+                .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
+                .toList();
+        if (unseen.isEmpty() || unseen.getFirst().saysTheSame(word)) {
+            return Optional.empty();
+        }
+        boolean another = step.action() == Action.PLACE
+                || unseen.stream().anyMatch(old -> old.isWithdrawal() || old.mark != word.mark);
+        Word last = unseen.getFirst();
+        return Optional.of(last.isWithdrawal() ? "withdrawal" : "new bid" + last.amount.map(it -> " of " + it).orElse(""))
+                .filter(_ -> another);
     }
 
     private Outcome.Row row(Step step) {
@@ -104,6 +117,11 @@ final class Verdicts {
                         .findFirst();
             default -> verdict == Verdict.DONE ? line.firm() : word.or(line::shown);
         };
+        // Nothing shows that the trader took it back: it may have lost to an earlier instruction.
+        if (step.action() == Action.PASS_OVER && bid.filter(Word::isUntimed).isPresent() && line.top().filter(Word::isOwn).isEmpty()) {
+            String why = "it was given while no quorum answered, and another machine's instruction overrides it: replace the bid, or give it a new reference";
+            return new Outcome.Row(step, Verdict.OVERRIDDEN, bid.map(line::bid), Optional.of(why));
+        }
         return new Outcome.Row(
                 step,
                 verdict == Verdict.DONE && step.action() == Action.PASS_OVER ? Verdict.PASSED_OVER : verdict,
@@ -114,10 +132,13 @@ final class Verdicts {
     /** A higher word that says the same is no override: two machines may have been given one file. */
     private Judged judge(LineView line, Word word) {
         List<Word> since = line.downTo(word);
-        if (!view.counts(word)) {
-            return view.auction().stage() == Stage.CANCELLED
-                    ? new Judged(Verdict.WAITING, "the listing was cancelled, and this is kept as the bid's last word")
-                    : new Judged(Verdict.REFUSED, "its key was revoked, or the account was suspended");
+        if (!view.counts(word) && word.isVoided()) {
+            return new Judged(Verdict.REFUSED, "its key was revoked, or the account was suspended");
+        } else if (!view.counts(word)) {
+            String why = view.auction().stage() == Stage.CANCELLED ? "the listing was cancelled" : "the listing has no such lot";
+            return new Judged(
+                    Verdict.WAITING,
+                    why + ", and this is kept as the bid's last word, in this folder only" + (word.isUntimed() ? ". But " + LineView.UNTIMED : ""));
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()

@@ -71,7 +71,12 @@ final class View {
 
     /** Whether the tally would look at the entry, if it is in the cut. */
     boolean counts(Word word) {
-        return word.listing.equals(present()) && auction.stage() != Stage.CANCELLED && !word.isVoided();
+        return word.listing.equals(present()) && auction.stage() != Stage.CANCELLED && !word.isVoided() && isListed(word.id.lot());
+    }
+
+    /** A withdrawal from a lot that a postponement has dropped is only kept, in case the next brings the lot back. */
+    boolean isListed(String lot) {
+        return present().terms().map(terms -> terms.lot(lot).isPresent()).orElse(true);
     }
 
     /** Whether it was sealed under a key that is out of use. */

@@ -253,6 +253,7 @@ final class PaperAuction {
             facts(present.auction()).addAll(sealed);
             List<Word> words = sealed.stream().map(present::add).toList();
             List<Sent> sent = Stream.concat(words.stream(), planned.resends().stream())
+                    .filter(setting.view()::counts)
                     .map(word -> new Sent(present.auction(), word.entry))
                     .toList();
             switch (way) {

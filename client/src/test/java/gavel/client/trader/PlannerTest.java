@@ -175,6 +175,16 @@ class PlannerTest {
     }
 
     @Test
+    void aBidOnADroppedLotCanBeWithdrawnAndStaysSoWhenTheLotComesBack() {
+        main.send(place("east", 77));
+        auction.postpone(500, "north");
+        assertThat(verdicts(main.send(withdraw("east")))).containsExactly(Verdict.WAITING);
+        auction.postpone();
+        main.send(again());
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
     void aChangeFromAnOutageIsTheLastWordAfterAPostponement() {
         main.send(place("north", 100));
         main.send(Way.OUTAGE, replace("north", 50));

@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
@@ -134,6 +136,11 @@ class TwoMachinesTest {
         main.send(replace("b", 150));
         for (int postponements = 0; postponements <= 2; postponements++) {
             Machine other = kind == Other.SAME_FOLDER ? main : start.backup();
+            if (postponements > 0) {
+                assertThat(verdicts(other.send(file))).containsExactly(Verdict.PASSED_OVER, Verdict.LEFT_OUT, Verdict.DONE);
+                assertThat(auction.standing()).containsExactly("east 300");
+                other.send(again());
+            }
             assertThat(verdicts(other.send(file)))
                     .containsExactly(Verdict.PASSED_OVER, Verdict.PASSED_OVER, Verdict.DONE);
             assertThat(auction.standing()).containsExactly("east 300", "south 150");
@@ -249,6 +256,59 @@ class TwoMachinesTest {
         auction.machine().send(place("south", 100), Slip.Kind.FURTHER);
         main.carryOut(Way.CONFIRMED, setting, planned);
         assertThat(main.alerts).singleElement().asString().contains("another bid of 100.00 on south");
+    }
+
+    @Test
+    void aChangeThatIsRenewedLeavesTheNewBidThatHasTakenItsLine() {
+        main.send(place(wish("north", 100, "a")));
+        Machine other = auction.machine();
+        other.send(withdraw("a"));
+        other.send(place(wish("north", 50, "b")));
+        Machine backup = main.backup();
+        assertThatThrownBy(() -> main.send(renewal(main, replace("a", 190)))).hasMessageContaining("was withdrawn");
+        assertThat(verdicts(backup.send(renewal(backup, withdraw("a"))))).containsExactly(Verdict.PASSED_OVER);
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    private static Request renewal(Machine machine, Request request) {
+        List<Outcome.Row> rows = machine.send(Way.OUTAGE, request);
+        Caveats none = new Caveats(Optional.empty(), Optional.empty(), List.of(), List.of());
+        return Renewal.pinned(request, new Outcome(machine.setting(Way.OUTAGE).view().auction(), rows, none));
+    }
+
+    @Test
+    void aWithdrawalThatHitsANewBidForLackOfAReadSaysSo() {
+        main.send(place(wish("north", 100, "a")));
+        auction.machine().send(withdraw("a"));
+        auction.machine().send(place(wish("north", 50, "b")));
+        Setting unread = main.settingByStopwatch();
+        main.carryOut(Way.CONFIRMED, unread, Planner.plan(unread, withdraw("a"), Consent.NONE));
+        assertThat(main.alerts).singleElement().asString().contains("new bid of 50.00");
+    }
+
+    @Test
+    void aBidFromAnOutageThatLostToAnEarlierOneIsNotPassedOver() {
+        main.send(place("north", 100));
+        auction.machine().send(place("east", 300));
+        main.send(Way.OUTAGE, place("east", 70));
+        assertThat(verdicts(main.send(place("east", 70)))).containsExactly(Verdict.OVERRIDDEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFurtherBidThatWasPlacedAnewAfterARevocationAndWithdrawnStaysSo(boolean hasOldKey) {
+        Request file = place(wish("south", 100, "b"), wish("south", 190, "c"));
+        Machine both = auction.machine();
+        main.send(file);
+        auction.revokeKey();
+        main.keys.add(auction.key);
+        both.keys.add(auction.key);
+        Machine other = hasOldKey ? both : auction.machine();
+        other.send(file);
+        other.send(withdraw("c"));
+        main.send(again());
+        main.send(file);
+        assertThat(auction.standing()).containsExactly("south 100");
     }
 
     @Test
