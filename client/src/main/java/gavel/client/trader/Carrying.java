@@ -1,15 +1,14 @@
 package gavel.client.trader;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Revision;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -124,8 +123,13 @@ final class Carrying {
         if (!view.counts(last) && !last.isWithdrawal()) {
             planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
         }
-        if (last.amount.isPresent() && view.hasOldKey(last) && hasNewLine.computeIfAbsent(line.id().lot(), this::hasNewLine)) {
-            slips.add(Planner.slip(Slip.Kind.FURTHER, last.slot.toString(), "you have bid on its lot with the new key, and that may be the same bid"));
+        if (last.amount.isPresent()
+                && view.hasOldKey(last)
+                && hasNewLine.computeIfAbsent(line.id().lot(), this::hasNewLine)) {
+            slips.add(Planner.slip(
+                    Slip.Kind.FURTHER,
+                    last.slot.toString(),
+                    "you have bid on its lot with the new key, and that may be the same bid"));
         }
         Optional<String> why = check.obstacle()
                 .or(() -> slips.stream()

@@ -139,7 +139,8 @@ final class Command {
 
     private Outcome deliver(Stored stored) {
         OwnAuction auction = stored.auction();
-        List<Word> words = auction.look(view -> stored.words().stream().filter(view::counts).toList());
+        List<Word> words = auction.look(
+                view -> stored.words().stream().filter(view::counts).toList());
         auction.sender.send(words, progress, patience);
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         // An answer shows that validators are there, and then a true word is worth the wait.

@@ -1,7 +1,5 @@
 package gavel.client.trader;
 
-import java.util.function.Predicate;
-
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -15,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -130,7 +130,9 @@ final class Placing {
                     Map.entry(twins(wish), deposit),
                     _ -> thatHaveHad(wish, deposit)
                             .flatMap(Set::stream)
-                            .sorted(Comparator.comparing(LineView::hasPresentKey).thenComparing(LineView::isWanted).reversed())
+                            .sorted(Comparator.comparing(LineView::hasPresentKey)
+                                    .thenComparing(LineView::isWanted)
+                                    .reversed())
                             .iterator());
             while (lines.hasNext()) {
                 LineView line = lines.next();
@@ -170,11 +172,15 @@ final class Placing {
             if (stands && !view.counts(top) && (newDeposit || check.obstacle().isPresent())) {
                 seal(row, line, List.of(), List.of());
                 return;
-            } else if (!stands && line.isWanted() && !view.counts(top) && line.possibleBid().isEmpty()) {
+            } else if (!stands
+                    && line.isWanted()
+                    && !view.counts(top)
+                    && line.possibleBid().isEmpty()) {
                 // A file places no amount that it does not have.
                 String why = "it was replaced by a bid%s, which waits to be placed again or replaced"
                         .formatted(top.amount.map(amount -> " of " + amount).orElse(""));
-                Step step = Planner.step(Action.PASS_OVER, line, wish.reference(), Optional.of(wish.amount()), top.deposit, List.of());
+                Step step = Planner.step(
+                        Action.PASS_OVER, line, wish.reference(), Optional.of(wish.amount()), top.deposit, List.of());
                 steps.put(row, step.leftOut(Optional.of(why)));
                 return;
             } else if (stands && newDeposit) {

@@ -1,14 +1,13 @@
 package gavel.client.trader;
 
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The second giving of a request whose first entries could not be confirmed, though validators answer now. */
@@ -19,7 +18,10 @@ final class Renewal {
     static Request pinned(Request request, Outcome first) {
         return switch (request) {
             case Request.Replace(List<Repricing> rows) ->
-                new Request.Replace(pinned(rows, first, (row, step) -> new Repricing(pinned(row.bid(), step), row.amount(), row.deposit())));
+                new Request.Replace(pinned(
+                        rows,
+                        first,
+                        (row, step) -> new Repricing(pinned(row.bid(), step), row.amount(), row.deposit())));
             case Request.Withdraw(List<BidName> names) -> new Request.Withdraw(pinned(names, first, Renewal::pinned));
             case Request.Place _, Request.Again _ -> request;
         };

@@ -3,7 +3,6 @@ package gavel.client.trader;
 import gavel.protocol.Listing;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** A listing's lots, by name. */

@@ -77,15 +77,17 @@ final class Verdicts {
                 .flatMap(step -> Optional.ofNullable(words.get(line(step)))
                         .filter(sealed::contains)
                         .flatMap(word -> undone(step, word))
-                        .map(what -> "the instruction for %s was sent without a read, and overrides another machine's %s"
-                                .formatted(step.lot(), what))
+                        .map(what ->
+                                "the instruction for %s was sent without a read, and overrides another machine's %s"
+                                        .formatted(step.lot(), what))
                         .stream())
                 .toList();
     }
 
     /** A change is meant to override its own bid's amounts, and no more. */
     private Optional<String> undone(Step step, Word word) {
-        List<Word> unseen = view.line(word.id).below(word)
+        List<Word> unseen = view.line(word.id)
+                .below(word)
                 .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
                 .toList();
         if (unseen.isEmpty() || unseen.getFirst().saysTheSame(word)) {
@@ -94,7 +96,10 @@ final class Verdicts {
         boolean another = step.action() == Action.PLACE
                 || unseen.stream().anyMatch(old -> old.isWithdrawal() || old.mark != word.mark);
         Word last = unseen.getFirst();
-        return Optional.of(last.isWithdrawal() ? "withdrawal" : "new bid" + last.amount.map(it -> " of " + it).orElse(""))
+        return Optional.of(
+                        last.isWithdrawal()
+                                ? "withdrawal"
+                                : "new bid" + last.amount.map(it -> " of " + it).orElse(""))
                 .filter(_ -> another);
     }
 
@@ -118,8 +123,11 @@ final class Verdicts {
             default -> verdict == Verdict.DONE ? line.firm() : word.or(line::shown);
         };
         // Nothing shows that the trader took it back: it may have lost to an earlier instruction.
-        if (step.action() == Action.PASS_OVER && bid.filter(Word::isUntimed).isPresent() && line.top().filter(Word::isOwn).isEmpty()) {
-            String why = "it was given while no quorum answered, and another machine's instruction overrides it: replace the bid, or give it a new reference";
+        if (step.action() == Action.PASS_OVER
+                && bid.filter(Word::isUntimed).isPresent()
+                && line.top().filter(Word::isOwn).isEmpty()) {
+            String why =
+                    "it was given while no quorum answered, and another machine's instruction overrides it: replace the bid, or give it a new reference";
             return new Outcome.Row(step, Verdict.OVERRIDDEN, bid.map(line::bid), Optional.of(why));
         }
         return new Outcome.Row(
@@ -135,10 +143,13 @@ final class Verdicts {
         if (!view.counts(word) && word.isVoided()) {
             return new Judged(Verdict.REFUSED, "its key was revoked, or the account was suspended");
         } else if (!view.counts(word)) {
-            String why = view.auction().stage() == Stage.CANCELLED ? "the listing was cancelled" : "the listing has no such lot";
+            String why = view.auction().stage() == Stage.CANCELLED
+                    ? "the listing was cancelled"
+                    : "the listing has no such lot";
             return new Judged(
                     Verdict.WAITING,
-                    why + ", and this is kept as the bid's last word, in this folder only" + (word.isUntimed() ? ". But " + LineView.UNTIMED : ""));
+                    why + ", and this is kept as the bid's last word, in this folder only"
+                            + (word.isUntimed() ? ". But " + LineView.UNTIMED : ""));
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()

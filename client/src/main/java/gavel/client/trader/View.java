@@ -71,7 +71,10 @@ final class View {
 
     /** Whether the tally would look at the entry, if it is in the cut. */
     boolean counts(Word word) {
-        return word.listing.equals(present()) && auction.stage() != Stage.CANCELLED && !word.isVoided() && isListed(word.id.lot());
+        return word.listing.equals(present())
+                && auction.stage() != Stage.CANCELLED
+                && !word.isVoided()
+                && isListed(word.id.lot());
     }
 
     /** A withdrawal from a lot that a postponement has dropped is only kept, in case the next brings the lot back. */

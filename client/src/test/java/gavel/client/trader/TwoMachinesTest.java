@@ -1,7 +1,5 @@
 package gavel.client.trader;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
@@ -10,6 +8,7 @@ import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
@@ -137,7 +136,8 @@ class TwoMachinesTest {
         for (int postponements = 0; postponements <= 2; postponements++) {
             Machine other = kind == Other.SAME_FOLDER ? main : start.backup();
             if (postponements > 0) {
-                assertThat(verdicts(other.send(file))).containsExactly(Verdict.PASSED_OVER, Verdict.LEFT_OUT, Verdict.DONE);
+                assertThat(verdicts(other.send(file)))
+                        .containsExactly(Verdict.PASSED_OVER, Verdict.LEFT_OUT, Verdict.DONE);
                 assertThat(auction.standing()).containsExactly("east 300");
                 other.send(again());
             }
@@ -273,7 +273,8 @@ class TwoMachinesTest {
     private static Request renewal(Machine machine, Request request) {
         List<Outcome.Row> rows = machine.send(Way.OUTAGE, request);
         Caveats none = new Caveats(Optional.empty(), Optional.empty(), List.of(), List.of());
-        return Renewal.pinned(request, new Outcome(machine.setting(Way.OUTAGE).view().auction(), rows, none));
+        return Renewal.pinned(
+                request, new Outcome(machine.setting(Way.OUTAGE).view().auction(), rows, none));
     }
 
     @Test
