@@ -106,9 +106,11 @@ async function checkResult(auction: string, slots: string[]) {
   assert.deepEqual(scripted.map(({ slot }) => slot).sort(), slots.sort());
   await market.gavel("exchange", "settlement");
   for (const [account, [count, amount]] of expected) {
-    const bids: { amount: string; status: string }[] = JSON.parse(await bid(account, "list", "--json"));
+    const bids: { amount: string; state: string; status: string }[] = JSON.parse(await bid(account, "list", "--json"));
     assert.deepEqual(
-      bids.filter(({ status }) => status !== "withdrawn").map((own) => [own.amount, /^(won|lost)$/.test(own.status)]),
+      bids
+        .filter(({ state }) => state !== "withdrawn" && state !== "replaced")
+        .map((own) => [own.amount, /^(won|lost)$/.test(own.status)]),
       upTo(count).map(() => [`${amount}.00`, true]),
     );
   }

@@ -31,7 +31,13 @@ before(async () => {
   address = await market.desk("hydro");
 });
 
-afterEach(() => market.endTest());
+afterEach(async () => {
+  await market.endTest();
+  // A cluster has room for only a few open auctions.
+  for (const { name } of (await market.client.auctions()).filter(({ stage }) => stage === "open")) {
+    await market.gavel("exchange", "cancel", name, "--reason", "Done");
+  }
+});
 after(() => market.close());
 
 test("a re-price leaves out a bid that has changed since the preview, and sends the rest", async () => {
@@ -73,6 +79,18 @@ test("a file of withdrawals takes its bids out, whatever they have become since 
   await press(desk, "Withdraw 2 bids");
   await see(desk, "verified receipt: 2 of 2 bids");
   assert.deepEqual(await standing(auction), ["east 1500.00"]);
+});
+
+test("but not a new bid that has taken the place of one", async () => {
+  const { auction, desk } = await deskWith("taken", "north,2800");
+  await upload(desk, bids("north,"), WITHDRAWALS);
+  await see(desk, "Check before you send");
+  const other = market.bareKey("hydro");
+  await market.bid(other, auction, "withdraw", "north");
+  await market.bid(other, auction, "place", "north", "1900", "--reference", "new");
+  await press(desk, "Withdraw 1 bid");
+  await see(desk, /verified receipt|Nothing was sent/);
+  assert.deepEqual(await standing(auction), ["north 1900.00"]);
 });
 
 test("an open desk shows within seconds what another machine does, in its dialog too", async () => {

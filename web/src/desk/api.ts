@@ -148,7 +148,9 @@ const UNDER_WAY_MS = 200;
 export const stands = ({ state }: OwnBid) => state === "acknowledged" || state === "unconfirmed";
 export const waits = ({ state }: OwnBid) => state === "waiting";
 
-export const nameOf = ({ lot, line }: { lot: string; line: string }): Row => ({ lot, line });
+/** A slot still names its bid after a replacement, and unlike a line it never names a new bid that has taken its place. */
+export const nameOf = ({ lot, line, slot }: OwnBid): Row => ({ lot, line, slot });
+export const subjectOf = ({ lot, line, from }: Step): Row => (from ? nameOf(from) : { lot, line });
 export const isSameBid = (one: Row, other: Row) => one.lot === other.lot && one.line === other.line;
 
 export const cents = (money: string) => BigInt(money.replace(".", ""));

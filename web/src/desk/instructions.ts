@@ -5,10 +5,10 @@ import {
   auctionApi,
   Declined,
   type Form,
-  nameOf,
   type Outcome,
   type Plan,
   type Progress,
+  subjectOf,
 } from "./api.ts";
 
 export interface Draft {
@@ -24,20 +24,19 @@ export interface Sent {
   answer?: { outcome: Outcome; atMs: number };
 }
 
-/** Names each bid to change by its line, so that exactly the bids of the preview are changed, and only from what it showed. */
+/** So that exactly the bids of the preview are changed, and only from the amounts that it showed. */
 export function confirmed({ form, plan, overrides }: Draft): Form {
   switch (form.kind) {
     case "withdraw":
-      return { ...form, rows: plan.steps.map(nameOf) };
+      return { ...form, rows: plan.steps.map(subjectOf) };
     case "replace":
       return {
         ...form,
-        rows: plan.steps.map(({ lot, line, amount, deposit, latest }) => ({
-          lot,
-          line,
-          amount,
-          deposit,
-          ifLatest: overrides ? undefined : latest,
+        rows: plan.steps.map((step) => ({
+          ...subjectOf(step),
+          amount: step.amount,
+          deposit: step.deposit,
+          ifLatest: overrides ? undefined : step.latest,
         })),
       };
     default:

@@ -3,7 +3,7 @@ import { useEffect, useRef } from "preact/hooks";
 import { count, date, money, number, sum } from "../ui/format.ts";
 import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Auction, cents, type Form, isSameBid, nameOf, type Slip, type Step } from "./api.ts";
+import { type Auction, cents, type Form, isSameBid, type Slip, type Step, subjectOf } from "./api.ts";
 import type { Draft } from "./instructions.ts";
 import { amount, lines, sentence } from "./words.ts";
 
@@ -39,7 +39,7 @@ const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) 
 const isSent = (kind: Form["kind"], { action }: Step) => kind !== "again" || action === "carry";
 
 function figures(kind: Form["kind"], steps: Step[]): Record<string, string> {
-  const fresh = steps.filter(({ action }) => action !== "repeat" && action !== "pass_over");
+  const fresh = steps.filter(({ action }) => !["repeat", "pass_over", "leave_out"].includes(action));
   const [before, after] = [total(fresh.map(({ from }) => from?.amount)), total(fresh.map((step) => step.amount))];
   switch (kind) {
     case "replace":
@@ -80,7 +80,7 @@ function columns(form: Form, onForm: (form: Form) => void): Column<Step>[] {
         disabled={step.whyLeftOut !== undefined}
         onChange={() => {
           const others = form.rows.filter((row) => !isSameBid(row, step));
-          onForm({ ...form, rows: isLeftOut(step) ? others : [...others, nameOf(step)] });
+          onForm({ ...form, rows: isLeftOut(step) ? others : [...others, subjectOf(step)] });
         }}
       />
     ),

@@ -28,7 +28,7 @@ const NOT_DONE: [Verdict, string, Tone][] = [
   ["left_out", "Left out", "bad"],
   ["waiting", "Kept for the next listing", "wait"],
   ["unconfirmed", "No receipt yet", "wait"],
-  ["passed_over", "Withdrawn or replaced since, and left so", "wait"],
+  ["passed_over", "Not applied, since a later instruction stands", "wait"],
 ];
 
 function headline(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): string {
