@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ReadWaits(long tooFew, Map<Integer, Spread> bySecond) {
     static final ReadWaits NONE = new ReadWaits(0, Map.of());
 
-    /** @param rushWaitMs the 99.9th percentile of the worst second of the rush */
+    /** As the summary has them. The rush wait is the 99.9th percentile of the worst second of the rush. */
     public record Figures(
             long tooFew,
             @Nullable Double rushWaitMs,

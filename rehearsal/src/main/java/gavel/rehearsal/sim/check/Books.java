@@ -97,20 +97,20 @@ final class Books {
         List<Listed> inTime = unsettled.values().stream()
                 .filter(listed -> signedNs < listed.closeNs() && !closesWithACut.containsValue(listed.closeNs()))
                 .toList();
-        switch (instruction) {
+        return switch (instruction) {
             case Instruction.Suspend(String account, var _) -> {
                 suspended.add(account);
                 inTime.forEach(listed ->
                         listed.keysOf(account).forEach(key -> listed.bars().putIfAbsent(key, Status.SUSPENDED)));
-                return whereBarred(account, _ -> true);
+                yield whereBarred(account, _ -> true);
             }
             case Instruction.Revoke(String account, VerifyingKey replacement) -> {
                 keys.put(account, replacement);
                 inTime.forEach(listed -> revoke(listed, account, replacement));
-                return whereBarred(account, key -> !key.equals(replacement));
+                yield whereBarred(account, key -> !key.equals(replacement));
             }
             default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
-        }
+        };
     }
 
     /** A suspension is final for an auction, so a new key does not get round it. */
