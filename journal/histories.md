@@ -16,12 +16,19 @@ arrives at once. Each history ends at a real close, with the published rows and 
 | option | why not |
 | --- | --- |
 | one cluster for all | at most 8 auctions may be unsettled, and a close moves the clocks for everybody |
-| a close that comes by itself | 12 to 25 s a history. The old tests spent about half of their 273 s so, and only a dozen of them reached a close |
+| a close that comes by itself | 12 to 25 s a history. The old tests spent over a third of their time so, and few of them reached a close |
 | a cluster for each of the three plays | starting one takes 1.2 s, against 0.15 s for a command and 0.3 s for a result |
 
 So each history has its own cluster, and its three plays take each step in turn, with an account and an auction each.
 
-FIGURES
+| | tests | lines | seconds on four cores |
+| --- | --- | --- | --- |
+| 3.0.0 | 169, from one folder each | 3,915 of Java | 286 |
+| now | COUNT histories from three folders each, and 28 other tests | 1,800 of Java and 900 of transcript | SECS |
+
+The first run found five faults in the new library. A command that was held up overrode a later one from the same folder. Twin rows with different deposits
+were refused in the other order. A suspended account's bid was listed as acknowledged, and so was one on the word of validators that heard no
+quorum. A row that was named twice was said to name no bid.
 
 The model of a trader's life no longer reads entries. For each lot it keeps the last instruction that was confirmed and those
 given since, and only one of those may be listed or charged. It knows nothing of lines, so it cannot share a mistake with the library.
@@ -45,11 +52,11 @@ handover. That history can no longer be told, since a successor refuses the auct
 | dropped | why |
 | --- | --- |
 | `OutrankedCopyTest`, and the cases about sealing a change again above another's | a revision no longer comes from the machine's clock, and a resend never makes one |
-| six cases with counted changes or chains of replacements | validators refuse those entries |
-| three cases that forged a final refusal for funds, or for a bad proof | validators give neither for a sound entry. A bid that is turned away for funds is in `funds.txt` |
+| the cases with counted changes or chains of replacements | validators refuse those entries |
+| the cases that forged a final refusal for funds, or for a bad proof | validators give neither for a sound entry. A bid that is turned away for funds is in `funds.txt` |
 | "this folder is an old copy", in any form | no folder is: the same steps now succeed |
 | `bid again --from`, and a bid that an earlier postponement left behind | all the listings of a name are one set of lines |
-| three cases of a successor's auction with its predecessor's name | it cannot be listed |
+| the cases of a successor's auction with its predecessor's name | it cannot be listed |
 
 Some histories end otherwise than they did.
 
