@@ -63,7 +63,7 @@ Some histories end otherwise than they did.
 - A change that is stored without a read, and then only resent, used to override an earlier change from another machine. It now loses
   to one that its folder had not seen, and the list says so. Giving the command again makes it stand.
 - A bid that is placed after a withdrawal takes the same line. So an old copy that replaces by lot changes that bid, and is not refused.
-- The morning's file, sent after a postponement, used to be refused. It now places each bid's last word.
+- The morning's file, sent after a postponement, used to be refused. It now places the rows that are still the last word, and names those that were replaced.
 
 ## `--force`
 

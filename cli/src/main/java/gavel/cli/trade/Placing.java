@@ -17,6 +17,7 @@ import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,28 @@ abstract class Placing extends Sending {
         return allowances.consent();
     }
 
-    final void printAll(Outcome outcome, TableOptions table) {
+    /** Names the bids that were left out, and returns what came of the others. */
+    final Outcome withoutLeftOut(Outcome outcome) {
+        Map<Boolean, List<Outcome.Row>> byLeftOut =
+                outcome.rows().stream().collect(Collectors.groupingBy(row -> row.verdict() == Verdict.LEFT_OUT));
+        byLeftOut.getOrDefault(true, List.of()).forEach(row -> note(leftOut(row.step())));
+        return new Outcome(outcome.auction(), byLeftOut.getOrDefault(false, List.of()), outcome.caveats());
+    }
+
+        private String leftOut(Plan.Step step) {
+            return "Not placed again: %s%s: %s.%s"
+                    .formatted(
+                            BidRow.named(step.amount(), step.lot()),
+                            step.reference().isEmpty() ? "" : " (" + step.reference() + ")",
+                            step.whyLeftOut().orElse("you left it out"),
+                            step.slips().stream()
+                                    .filter(slip -> !consent().covers(slip))
+                                    .map(slip -> " " + Allowances.remedy(slip) + ".")
+                                    .collect(Collectors.joining()));
+        }
+
+    final void printAll(Outcome all, TableOptions table) {
+        Outcome outcome = withoutLeftOut(all);
         String repeats = outcome.repeats() == 0
                 ? ""
                 : " " + outcome.repeats() + " had been given before, and none was placed twice.";
@@ -88,6 +110,10 @@ abstract class Placing extends Sending {
 
         @Override
         void report(Client client, Outcome outcome) {
+            if (withoutLeftOut(outcome).rows().isEmpty()) {
+                var _ = tell(outcome.caveats());
+                throw new Failure(Exit.FAILED, "nothing was placed");
+            }
             OwnBid bid = outcome.bids().getFirst();
             if (outcome.rows().getFirst().verdict() == Verdict.PASSED_OVER) {
                 var _ = tell(outcome.caveats());
@@ -153,12 +179,6 @@ abstract class Placing extends Sending {
 
         @Override
         void report(Client client, Outcome outcome) {
-            List<Outcome.Row> placed = outcome.rows().stream()
-                    .filter(row -> row.verdict() != Verdict.LEFT_OUT)
-                    .toList();
-            outcome.rows().stream()
-                    .filter(row -> row.verdict() == Verdict.LEFT_OUT)
-                    .forEach(row -> note(leftOut(row.step())));
             if (outcome.rows().isEmpty()) {
                 note("No bid was waiting. Only those in cancelled listings of this name do, or under a revoked key.");
             }
@@ -169,19 +189,7 @@ abstract class Placing extends Sending {
                                 Words.count(client.cluster().overlap() - 1, "validator"),
                                 client.cluster().quorum() - 1));
             }
-            printAll(new Outcome(outcome.auction(), placed, outcome.caveats()), table);
-        }
-
-        private String leftOut(Plan.Step step) {
-            return "Not placed again: %s%s: %s.%s"
-                    .formatted(
-                            BidRow.named(step.amount(), step.lot()),
-                            step.reference().isEmpty() ? "" : " (" + step.reference() + ")",
-                            step.whyLeftOut().orElse("you left it out"),
-                            step.slips().stream()
-                                    .filter(slip -> !consent().covers(slip))
-                                    .map(slip -> " " + Allowances.remedy(slip) + ".")
-                                    .collect(Collectors.joining()));
+            printAll(outcome, table);
         }
     }
 }

@@ -34,7 +34,7 @@ abstract class Sending extends TraderAction {
     @Mixin
     private AuctionOption which;
 
-    private final Instant typed = Instant.now();
+    private final long typedNs = System.nanoTime();
 
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
@@ -51,10 +51,10 @@ abstract class Sending extends TraderAction {
     /** Prints the result. It throws if that is a failure for this command alone. */
     abstract void report(Client client, Outcome outcome);
 
-    /** A command that is held up must not override one that was typed after it. */
+    /** A command that is held up must not override one that was typed after it. The clock may be set meanwhile. */
     @Override
     final InstantSource given() {
-        return InstantSource.fixed(typed);
+        return () -> Instant.now().minusNanos(System.nanoTime() - typedNs);
     }
 
     @Override
@@ -143,7 +143,6 @@ abstract class Sending extends TraderAction {
     /** At a terminal, a long table shows only the bids that are not in order. */
     final void printTable(Outcome outcome, TableOptions table, Object value, String summary) {
         List<OwnBid> shown = outcome.rows().stream()
-                .filter(row -> row.verdict() != Verdict.LEFT_OUT)
                 .filter(row -> !table.isText() || outcome.rows().size() <= MOST_SHOWN || isAmiss(row))
                 .flatMap(row -> row.bid().stream())
                 .toList();
