@@ -44,17 +44,17 @@ abstract class Placing extends Sending {
         return new Outcome(outcome.auction(), byLeftOut.getOrDefault(false, List.of()), outcome.caveats());
     }
 
-        private String leftOut(Plan.Step step) {
-            return "Not placed again: %s%s: %s.%s"
-                    .formatted(
-                            BidRow.named(step.amount(), step.lot()),
-                            step.reference().isEmpty() ? "" : " (" + step.reference() + ")",
-                            step.whyLeftOut().orElse("you left it out"),
-                            step.slips().stream()
-                                    .filter(slip -> !consent().covers(slip))
-                                    .map(slip -> " " + Allowances.remedy(slip) + ".")
-                                    .collect(Collectors.joining()));
-        }
+    private String leftOut(Plan.Step step) {
+        return "Not placed again: %s%s: %s.%s"
+                .formatted(
+                        BidRow.named(step.amount(), step.lot()),
+                        step.reference().isEmpty() ? "" : " (" + step.reference() + ")",
+                        step.whyLeftOut().orElse("you left it out"),
+                        step.slips().stream()
+                                .filter(slip -> !consent().covers(slip))
+                                .map(slip -> " " + Allowances.remedy(slip) + ".")
+                                .collect(Collectors.joining()));
+    }
 
     final void printAll(Outcome all, TableOptions table) {
         Outcome outcome = withoutLeftOut(all);
