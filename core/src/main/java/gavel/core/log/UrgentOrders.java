@@ -74,6 +74,14 @@ final class UrgentOrders {
         return !(order.instruction() instanceof Instruction.Cancel) && ledger.hasCutAnAuctionAfter(order.issuedNs());
     }
 
+    /** Whether a held revocation that names another key goes first. The ledger will then refuse this one as overtaken. */
+    boolean isBehindRival(Order order) {
+        return order.instruction() instanceof Instruction.Revoke revoke
+                && held.stream()
+                        .filter(other -> other.instruction().topic().equals(revoke.topic()))
+                        .anyMatch(other -> !other.instruction().equals(revoke) && other.issuedNs() <= order.issuedNs());
+    }
+
     /** Forgets those that are logged, or can no longer take effect. */
     void dropSpent() {
         for (Order order : all()) {

@@ -75,6 +75,16 @@ class HeldBarsTest {
     }
 
     @Test
+    void nobodyClaimsToHoldARevocationThatAnEarlierOneWillOvertake() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        assertThat(hold(signed(CLOSE_NS - 2, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(true);
+        Order second = signed(CLOSE_NS - 1, HEIGHT, new Instruction.Revoke("alice", key(3)));
+        assertThat(hold(second, 1, 2, 3, 4)).containsOnly(false);
+        net.start(5, 6, 7);
+        assertThat(onceCut(2)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    @Test
     void oneSignedAfterTheCloseHoldsUpNoCut() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         Order late = signed(CLOSE_NS, HEIGHT, REVOKE);
