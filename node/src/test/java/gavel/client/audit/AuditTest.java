@@ -10,6 +10,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -18,6 +19,7 @@ import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Tip;
@@ -65,6 +67,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Here, not with the client, because it audits what real validators did. */
 class AuditTest {
@@ -446,6 +449,19 @@ class AuditTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a chunk's proofs were made before the bar, and can be checked only with every entry's share",
+            withExceptions = AssertionError.class)
+    void theEvidenceOpensNoBarredBid() {
+        Rank rank = rows(0, Status.REVOKED).getFirst().rank();
+        List<CheckedBatch> batches = cut().stream()
+                .filter(batch -> batch.batch().header().lane().equals(rank.lane()))
+                .toList();
+        int place = batches.get(rank.batch() - 1).batch().header().first() + rank.index();
+        assertThat(open(rank.lane(), batches)[place]).isEqualTo(Amounts.UNOPENABLE);
+    }
+
+    @Test
     void aQuorumThatIgnoresARevocationIsCaught() {
         Digest stolen = rows(0, Status.REVOKED).getFirst().slot();
         History log = day.stretch().history();
@@ -635,6 +651,13 @@ class AuditTest {
                 .toList();
     }
 
+    /** The amounts of one of shard 0's lanes, from the validators' evidence. */
+    private long[] open(LaneId id, List<CheckedBatch> batches) {
+        return Opened.verify(
+                        days.cluster, days.auction, Map.of(id, batches), List.of(), export.read(Export.keys(0, id)))
+                .amounts(id);
+    }
+
     /** Has a quorum sign shard 0's rows as made from these batches, with the victim's lane's amounts changed. */
     private void publishFalsely(Auction auction, List<CheckedBatch> batches, Consumer<long[]> change) {
         Paging paging = new Paging(Standings.of(new Register(2, 1).add(batches), auction, 0));
@@ -642,9 +665,7 @@ class AuditTest {
             List<CheckedBatch> own = batches.stream()
                     .filter(batch -> batch.batch().header().lane().equals(id))
                     .toList();
-            long[] amounts = Opened.verify(
-                            days.cluster, days.auction, Map.of(id, own), List.of(), export.read(Export.keys(0, id)))
-                    .amounts(id);
+            long[] amounts = open(id, own);
             if (id.equals(lane.id())) {
                 change.accept(amounts);
             }
