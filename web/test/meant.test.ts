@@ -11,6 +11,7 @@ const LOTS = ["north", "south", "east", "west"].map((lot) => `${lot},1000,5000,1
 
 const market = new Market();
 let address: string;
+const listed: string[] = [];
 
 const bids = (...lines: string[]) => market.file("bids.csv", ["lot,amount", ...lines]);
 const send = (folder: string, auction: Hex, ...lines: string[]) => market.bid(folder, auction, "send", bids(...lines));
@@ -19,6 +20,7 @@ const standing = (auction: Hex) => market.standing("hydro", auction);
 /** Lists an auction in which the account has these bids, and opens the desk there. */
 async function deskWith(name: string, ...lines: string[]) {
   const auction = await market.list(name, "+1h", LOTS);
+  listed.push(name);
   await send("hydro", auction, ...lines);
   const desk = await market.openAt(auction, address);
   await row(desk, "Sealed").first().waitFor();
@@ -34,7 +36,7 @@ before(async () => {
 afterEach(async () => {
   await market.endTest();
   // A cluster has room for only a few open auctions.
-  for (const { name } of (await market.client.auctions()).filter(({ stage }) => stage === "open")) {
+  for (const name of listed.splice(0)) {
     await market.gavel("exchange", "cancel", name, "--reason", "Done");
   }
 });
