@@ -26,6 +26,12 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Shorter ticks at the peak](shorter-ticks.md) | traces of every tick, later aims, and what was taken off the critical path |
 | [Room](room.md) | a shard has one limit, shared out between validators and accounts |
 | [Revisions](revisions.md) | a bid's changes are numbered, so that the latest stands |
+| [Lines](lines.md) | a bid is a line, and one function says what stands |
+| [The book of lines](book-of-lines.md) | how validators count deposits and room, and what becomes of an auction left open |
+| [The next entry](entry-layout.md) | a plan for one layout with a quantity, sets and links |
+| [Clearing](clearing.md) | divisible lots and credit limits, as pure functions |
+| [Bars](bars.md) | a suspension or a revocation reaches open auctions |
+| [Names and repeats](names-and-repeats.md) | a command's words name one listing |
 | [The control log](control-log.md) | our own agreement, with locks, because it must run on 14 of 21 |
 | [The exchange's orders](exchange-orders.md) | reads reflect confirmed orders, and validators hold a cancellation without a quorum |
 | [The tally](tally.md) | pages are hashed before the amounts, and rows are stored after the result |
@@ -52,6 +58,12 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [What a trader meant](what-a-trader-meant.md) | further bids, late retries, funds across auctions and old copies of a folder |
 | [An account's own entries](own-entries.md) | an account asks a quorum for the entries that its folder lacks |
 | [Quick interfaces for traders](trader-speed.md) | threads share writes and questions, and one call changes many bids |
+| [The trader on lines](trader-on-lines.md) | the folder is keys, an outbox and a cache |
+| [Reading lines](reading-lines.md) | one read gives an account its entries and the time |
+| [A trader's histories](histories.md) | transcripts that are played from three kinds of folder, and a name for each slip |
+| [Unread columns](unread-columns.md) | a column that is not read must be marked, and no title is guessed at |
+| [The desk on lines](desk-on-lines.md) | one way for every instruction, beside a script too |
+| [A reader's own board](own-board.md) | the reader serves it, and asks a quorum |
 | [Readers](readers.md) | one request and one certificate for all of a reader's lots |
 | [The board and the desk](browser.md) | the bidding page runs on the trader's machine, and the bundles are committed |
 | [What the desk knows](desk-truth.md) | how it notices a cancellation or a lost quorum, and when it believes a refusal |
@@ -63,6 +75,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Checking in slices](checking-in-slices.md) | each load host checks its own accounts |
 | [One machine](one-machine.md) | what limits 21 validators on 32 cores |
 | [The simulator](simulator.md) | real cryptography, judged from outside, and tested with planted bugs |
+| [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
 | **Designs that ticks and the client's policy replaced** | |
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |
