@@ -105,7 +105,7 @@ final class Carrying {
             revision = Planner.above(line, new Revision(Math.min(revision.value(), now.value())));
         }
         planner.send(new Draft(
-                line.id(), revision, planner.markAfter(word), word.amount, deposit(word), view.reference(word), true));
+                line.id(), revision, planner.markAfter(word), word.amount, deposit(word), view.reference(word), word.sealed.map(Fact.Sealed::givenNs).orElse(0L), !word.isUntimed()));
     }
 
     Money deposit(Word word) {
@@ -137,7 +137,10 @@ final class Carrying {
                         .map(Slip::message)
                         .findFirst());
         boolean unwanted = leftOut.contains(line.id()) && !view.counts(last) && !last.isWithdrawal();
-        if (why.isEmpty() && !unwanted) {
+        if (why.isEmpty() && !unwanted && last.isUntimed()) {
+            // It has no date to keep, and the read has shown nothing later.
+            planner.say(line, last.amount, deposit(last), planner.markAfter(last), view.reference(last));
+        } else if (why.isEmpty() && !unwanted) {
             finish(line, last);
         }
         // A withdrawal is copied too, against a copy of its bid from a machine that missed it. That is no news.

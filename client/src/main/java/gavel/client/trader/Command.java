@@ -30,9 +30,8 @@ final class Command {
      * A plan whose entries are on disk, unless it had mistakes.
      *
      * @param sealed those that it made
-     * @param unread whether it went by the folder alone
      */
-    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed, boolean unread) {
+    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed) {
         List<Word> words() {
             return Stream.concat(sealed.stream(), planned.resends().stream()).toList();
         }
@@ -132,8 +131,7 @@ final class Command {
             return new Stored(
                     auction,
                     planned,
-                    sealed.stream().map(auction.store::add).toList(),
-                    reading.shortfall().isPresent());
+                    sealed.stream().map(auction.store::add).toList());
         });
     }
 
@@ -157,7 +155,7 @@ final class Command {
                     reading.doubt(),
                     auction.trader.client.clock().strays());
             List<String> alerts = new ArrayList<>(verdicts.unexpected());
-            alerts.addAll(stored.unread() ? verdicts.undone() : List.of());
+            alerts.addAll(verdicts.undone());
             Caveats caveats = auction.caveats(view, reading, alerts, unwritten);
             Optional<String> doubt = caveats.doubt().or(verdicts::unconfirmedBeside);
             return new Outcome(

@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * @param amount empty in a withdrawal
  * @param reference the text behind the mark, if the folder has it
- * @param timed see {@link Fact.Sealed}
+ * @param givenNs with {@code timed}, as in {@link Fact.Sealed}
  */
 record Draft(
         LineId id,
@@ -18,7 +18,7 @@ record Draft(
         Optional<Money> amount,
         Money deposit,
         String reference,
-        boolean timed) {
+        long givenNs, boolean timed) {
     @Override
     public String toString() {
         return "a value of " + id;

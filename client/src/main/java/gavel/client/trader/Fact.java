@@ -24,7 +24,7 @@ public sealed interface Fact {
     /**
      * An entry that this folder sealed. The outbox has nothing else.
      *
-     * @param givenNs when the trader asked for it, by this machine's clock
+     * @param givenNs when the trader asked for it, by this machine's clock. It is 0 in a copy of another folder's word
      * @param timed whether its revision is the validators' time then, and not that of an older read
      */
     @Tag(1)

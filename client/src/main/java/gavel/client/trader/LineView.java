@@ -90,7 +90,12 @@ final class LineView {
 
     /** The same without what may be a thief's. */
     boolean hasOwnBid() {
-        return isWanted() || possibleBid().isPresent();
+        return isWanted() || possibleBid().isPresent() || (isUntimed() && shown().isPresent());
+    }
+
+    /** Whether its last word has to be given again, since it had no time. */
+    boolean isUntimed() {
+        return view.isOpen() && top().filter(Word::isUntimed).isPresent();
     }
 
     /** Whether it has a last word under the key that the auction takes. */
@@ -197,6 +202,8 @@ final class LineView {
                 .findFirst();
         if (view.counts(word) && word.hasFailed()) {
             return word.excluded ? State.EXCLUDED : State.REFUSED;
+        } else if (isUntimed() && ending.equals(firm) && ending.equals(top()) && !isWanted()) {
+            return State.UNCONFIRMED;
         } else if (ending.isPresent() || putOut) {
             return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
         } else if (!view.counts(word)) {
@@ -219,7 +226,7 @@ final class LineView {
     }
 
     private Optional<String> remark(Word word, State state) {
-        if (state == State.UNCONFIRMED && word.isProven() && word.isUntimed()) {
+        if (state == State.UNCONFIRMED && isUntimed() && firm.equals(top())) {
             return Optional.of(UNTIMED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
             return Optional.empty();

@@ -195,8 +195,8 @@ final class Placing {
                                 "amount",
                                 "this bid has been replaced, and "
                                         + check.obstacle().get()));
-            } else if (top.isUntimed() && stands) {
-                planner.say(line, top.amount, carrying.deposit(top), planner.markAfter(top), wish.reference());
+            } else if (top.isUntimed()) {
+                planner.say(line, top.amount, carrying.deposit(top), planner.markAfter(top), view.reference(top));
             } else {
                 carrying.finish(line, top);
             }

@@ -57,7 +57,7 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
                         draft.id().lot(),
                         draft.amount(),
                         draft.reference(),
-                        setting.timing().givenNs(),
+                        draft.givenNs(),
                         draft.timed());
             });
         });

@@ -22,7 +22,7 @@ record Timing(long givenNs, Duration age, long passedNs, boolean timed) {
 
     /** Whether the word was given while this request waited. One that is dated after now was given by a wrong clock. */
     boolean isBefore(Word word) {
-        if (word.sealed.isPresent()) {
+        if (word.sealed.isPresent() && word.sealed.get().givenNs() != 0) {
             long laterNs = word.sealed.get().givenNs() - givenNs;
             return laterNs > 0 && laterNs <= age.toNanos();
         }

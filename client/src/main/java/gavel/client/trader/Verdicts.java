@@ -71,14 +71,14 @@ final class Verdicts {
                 .toList();
     }
 
-    /** For a plan that had no read: what it has undone without knowing. */
+    /** What the plan has undone without knowing, because its read was late or another machine wrote just after it. */
     List<String> undone() {
         return planned.steps().stream()
                 .flatMap(step -> Optional.ofNullable(words.get(line(step)))
                         .filter(sealed::contains)
                         .flatMap(word -> undone(step, word))
                         .map(what ->
-                                "the instruction for %s was sent without a read, and overrides another machine's %s"
+                                "the instruction for %s overrides another machine's %s, which it had not seen"
                                         .formatted(step.lot(), what))
                         .stream())
                 .toList();
@@ -88,7 +88,7 @@ final class Verdicts {
     private Optional<String> undone(Step step, Word word) {
         List<Word> unseen = view.line(word.id)
                 .below(word)
-                .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
+                .takeWhile(old -> !step.latest().equals(Optional.of(old.slot))).filter(Word::isProven)
                 .toList();
         if (unseen.isEmpty() || unseen.getFirst().saysTheSame(word)) {
             return Optional.empty();

@@ -157,7 +157,7 @@ final class PaperAuction {
         final List<SigningKey> keys = new ArrayList<>(List.of(key));
         boolean writeOnly;
 
-        /** Of the last request, as they would be had it gone without a read. */
+        /** Of the last request. */
         List<String> alerts = List.of();
 
         /** How far this machine's clock is ahead. */

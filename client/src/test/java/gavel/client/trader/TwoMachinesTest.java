@@ -313,6 +313,53 @@ class TwoMachinesTest {
     }
 
     @Test
+    void aWithdrawalFromAnOutageIsUnconfirmedUntilItsRepeatDatesItsOwnLine() {
+        main.send(place("south", 100), Slip.Kind.FURTHER);
+        auction.machine().send(Way.HELD, replace("south", 190));
+        main.send(Way.OUTAGE, withdraw("south"));
+        main.resend();
+        assertThat(main.list()).containsExactly("south 100 unconfirmed");
+        main.send(withdraw("south"));
+        auction.arrive();
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void placingAgainDatesAChangeFromAnOutage() {
+        main.send(place("north", 100));
+        Machine other = auction.machine();
+        other.send(Way.HELD, replace("north", 190));
+        main.send(Way.OUTAGE, replace("north", 50));
+        auction.postpone();
+        main.send(again());
+        other.send(again());
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCopyThatIsMadeWhileAWithdrawalIsHeldUpIsNoLaterWord(Other kind) {
+        main.send(place("north", 190));
+        Machine other = other(kind);
+        auction.postpone();
+        other.send(again());
+        other.age = Duration.ofMillis(1_500);
+        assertThat(verdicts(other.send(withdraw("north")))).containsExactly(Verdict.DONE);
+    }
+
+    @Test
+    void aWithdrawalUnderAnOldKeyIsNotRepricedWithoutConsent() {
+        main.send(place("north", 100));
+        auction.machine().send(withdraw("north"));
+        auction.changeKey();
+        main.keys.add(auction.key);
+        auction.postpone();
+        assertThat(main.plan(replace("north", 190), Consent.NONE).unallowed())
+                .extracting(Slip::kind)
+                .containsExactly(Slip.Kind.OLD_KEY);
+    }
+
+    @Test
     void aWriteOnlyBidIsListedElsewhereWithoutItsAmountAndCanBeWithdrawnThere() {
         main.writeOnly = true;
         main.send(place(wish("north", 100, "a")));
