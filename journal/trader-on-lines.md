@@ -9,7 +9,7 @@ hold the bids, so it was written anew.
 
 Everything known of a listing is a set of facts: entries, receipts, refusals and rows. Their sum does not depend on order or repetition.
 A view is a pure function of those sets, a plan of a view and a request, and a verdict of the plan and the next view. Only `Command`
-does things in sequence. The pure parts are tested without a cluster, 79 cases in 5 s.
+does things in sequence. The pure parts are tested without a cluster, 85 cases in about 5 s.
 
 ### The folder
 
@@ -33,6 +33,8 @@ A note that a listing was read to its end carries the number of entries. Otherwi
 - **A revoked key's entries are like a cancelled listing's.** They wait, and `bid again` or the file places them under the new key. That needed no rules of its own.
 - **A file places no amount that it does not have.** A row that was replaced before a postponement first placed its replacement, as "finishing the line's last word". The
   output then showed one amount and sealed another. The replacement now goes on waiting.
+- **`bid again` dates a word that its own folder stored without the time.** Copied with its old revision, it was confirmed and then lost to an earlier change.
+- **Every request checks what it has overridden unseen,** not only one without a read, since another machine can write between a read and its write.
 - **A change to a cancelled listing goes to the present one,** since the trader means the bid and not the listing. A new bid does not.
 
 ### A deposit that gives the amount away

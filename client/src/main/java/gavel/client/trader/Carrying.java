@@ -41,6 +41,11 @@ final class Carrying {
             }
             lines.forEach(line -> leftOut.add(line.id()));
         }
+        planner.setting
+                .unreadEarlier()
+                .filter(_ -> view.lines().findAny().isEmpty()
+                        && !planner.consent.kinds().contains(Slip.Kind.UNREAD))
+                .ifPresent(why -> planner.mistake(Optional.empty(), "no bid is known to wait, but " + why));
         view.lines()
                 .filter(line -> !line.all().stream().allMatch(view::counts))
                 .forEach(line -> line.suspect().or(line::top).ifPresent(last -> again(line, last, leftOut)));
@@ -105,7 +110,14 @@ final class Carrying {
             revision = Planner.above(line, new Revision(Math.min(revision.value(), now.value())));
         }
         planner.send(new Draft(
-                line.id(), revision, planner.markAfter(word), word.amount, deposit(word), view.reference(word), word.sealed.map(Fact.Sealed::givenNs).orElse(0L), !word.isUntimed()));
+                line.id(),
+                revision,
+                planner.markAfter(word),
+                word.amount,
+                deposit(word),
+                view.reference(word),
+                word.sealed.map(Fact.Sealed::givenNs).orElse(0L),
+                !word.isUntimed()));
     }
 
     Money deposit(Word word) {

@@ -96,12 +96,17 @@ final class Changing {
             // A deposit that stays was not chosen for this amount, and refusing the amount would tell more than it
             // does.
             List<Slip> slips = Stream.of(
-line.suspect().filter(word -> word.isWithdrawal() && !word.isVoided()).map(word -> Carrying.oldKey(word, where)).stream(),
+                            line
+                                    .suspect()
+                                    .filter(word -> word.isWithdrawal() && !word.isVoided())
+                                    .map(word -> Carrying.oldKey(word, where))
+                                    .stream(),
                             planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
                             planner
                                     .telling(lot, row.amount(), deposit, where)
                                     .filter(_ -> !deposit.equals(kept))
-                                    .stream()).flatMap(some -> some)
+                                    .stream())
+                    .flatMap(some -> some)
                     .toList();
             String reference = reference(name, old);
             Optional<Money> amount = Optional.of(row.amount());

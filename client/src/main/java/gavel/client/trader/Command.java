@@ -129,9 +129,7 @@ final class Command {
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
             List<Fact.Sealed> sealed = auction.trader.sealing(auction.id).seal(drafts, auction.key(), setting);
             return new Stored(
-                    auction,
-                    planned,
-                    sealed.stream().map(auction.store::add).toList());
+                    auction, planned, sealed.stream().map(auction.store::add).toList());
         });
     }
 

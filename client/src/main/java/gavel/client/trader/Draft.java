@@ -18,7 +18,8 @@ record Draft(
         Optional<Money> amount,
         Money deposit,
         String reference,
-        long givenNs, boolean timed) {
+        long givenNs,
+        boolean timed) {
     @Override
     public String toString() {
         return "a value of " + id;

@@ -92,8 +92,8 @@ final class OwnAuction {
                 new Timing(givenNs, age, timeNs, clock.runningNs().isPresent()),
                 reading.doubt()
                         .filter(_ -> !survey.wasEverWhole())
-                        .map(why ->
-                                "the account's bids could not be read, so a new one may double one of them: " + why),
+                        .map(why -> "the account's bids could not be read, so a new one may double one of them: " + why)
+                        .or(() -> unreadListing(view)),
                 unreadEarlier(view),
                 trader.writeOnly);
     }

@@ -119,7 +119,14 @@ final class Planner {
         Timing timing = setting.timing();
         if (line.top().filter(timing::isBefore).isEmpty()) {
             send(new Draft(
-                    line.id(), above(line, timing.revision()), mark, amount, deposit, reference, timing.givenNs(), timing.timed()));
+                    line.id(),
+                    above(line, timing.revision()),
+                    mark,
+                    amount,
+                    deposit,
+                    reference,
+                    timing.givenNs(),
+                    timing.timed()));
         }
     }
 

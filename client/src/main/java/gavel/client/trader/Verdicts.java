@@ -77,9 +77,8 @@ final class Verdicts {
                 .flatMap(step -> Optional.ofNullable(words.get(line(step)))
                         .filter(sealed::contains)
                         .flatMap(word -> undone(step, word))
-                        .map(what ->
-                                "the instruction for %s overrides another machine's %s, which it had not seen"
-                                        .formatted(step.lot(), what))
+                        .map(what -> "the instruction for %s overrides another machine's %s, which it had not seen"
+                                .formatted(step.lot(), what))
                         .stream())
                 .toList();
     }
@@ -88,7 +87,8 @@ final class Verdicts {
     private Optional<String> undone(Step step, Word word) {
         List<Word> unseen = view.line(word.id)
                 .below(word)
-                .takeWhile(old -> !step.latest().equals(Optional.of(old.slot))).filter(Word::isProven)
+                .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
+                .filter(Word::isProven)
                 .toList();
         if (unseen.isEmpty() || unseen.getFirst().saysTheSame(word)) {
             return Optional.empty();
