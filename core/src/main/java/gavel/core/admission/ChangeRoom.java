@@ -118,11 +118,14 @@ final class ChangeRoom {
 
     /**
      * Takes room for a withdrawal that frees nothing. Anyone can make any number of those, so they get only a small part of
-     * their own, and never what is kept for the bids that stand.
+     * their own, and never what is kept for the bids that stand. All auctions share that part, but each takes a first one.
      */
     boolean takeForGuard(int tenant, int weight, int free) {
         fit(tenant);
-        boolean fits = ownGuards[tenant] < Math.ceilDiv(free, OWN_PARTS);
+        int inAll = all.stream()
+                .mapToInt(room -> tenant < room.ownGuards.length ? room.ownGuards[tenant] : 0)
+                .sum();
+        boolean fits = ownGuards[tenant] == 0 || inAll < Math.ceilDiv(free, OWN_PARTS);
         ownGuards[tenant] += fits ? weight : 0;
         return fits;
     }

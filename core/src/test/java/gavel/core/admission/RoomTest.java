@@ -76,6 +76,16 @@ class RoomTest {
             changeRoom = new ChangeRoom(CAPACITY, QUORUM, rooms, 1, () -> firstBidsToCome);
         }
 
+        /** A withdrawal of a line that holds nothing. */
+        boolean guard(int account) {
+            boolean taken = take(account, 0, 1_000);
+            if (!taken && changeRoom.takeForGuard(account, 1, free)) {
+                free--;
+                return true;
+            }
+            return taken;
+        }
+
         boolean change(int account, boolean isWithdrawal) {
             return change(account, isWithdrawal, 1);
         }
@@ -128,6 +138,24 @@ class RoomTest {
         for (int auction = 1; auction <= 8; auction++) {
             up.forEach(OwnLanes::beginAnotherAuction);
             takeAllThereIs(accounts, 0, 1_000);
+        }
+        assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 1, 1", "21, 8, 1", "15, 8, 0"})
+    void soDoAHundredThatAlsoWithdrawEmptyLines(int validators, int auctions, long greedyCents) {
+        begin(validators, STANDARD_BIDS, greedyCents);
+        for (int auction = 1; auction <= auctions; auction++) {
+            up.forEach(OwnLanes::beginAnotherAuction);
+            takeAllThereIs(GREEDY, 0, 1_000);
+            for (int account = TRADERS; account < TRADERS + GREEDY; account++) {
+                for (OwnLanes lanes : up) {
+                    while (lanes.guard(account)) {
+                        entries[account]++;
+                    }
+                }
+            }
         }
         assertThat(refusedOf(STANDARD_BIDS, BIDS_IN_A_BATCH)).isZero();
     }
