@@ -24,11 +24,14 @@ So each history has its own cluster, and its three plays take each step in turn,
 | | tests | lines | seconds on four cores |
 | --- | --- | --- | --- |
 | 3.0.0 | 169, from one folder each | 3,915 of Java | 286 |
-| now | COUNT histories from three folders each, and 28 other tests | 1,800 of Java and 900 of transcript | SECS |
+| now | 91 histories from three folders each, and 25 other tests | 1,800 of Java and 904 of transcript | 208 |
 
 The first run found five faults in the new library. A command that was held up overrode a later one from the same folder. Twin rows with different deposits
 were refused in the other order. A suspended account's bid was listed as acknowledged, and so was one on the word of validators that heard no
 quorum. A row that was named twice was said to name no bid.
+
+With every revision given one fixed date, so that it only counts on from what its folder has seen, 14 of the 21 histories in
+`late-entries.txt` fail, and so do all three lives.
 
 The model of a trader's life no longer reads entries. For each lot it keeps the last instruction that was confirmed and those
 given since, and only one of those may be listed or charged. It knows nothing of lines, so it cannot share a mistake with the library.
