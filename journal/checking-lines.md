@@ -48,3 +48,8 @@ would be given, and counts those that lack an entry with a receipt. So it judges
   of those lanes would end early and smuggle nothing more. So a liar gets one retired entry for each shard, in the last second.
 - The cuts of two auctions with one close are logged moments apart, and a bar at a random time would seldom fall between them. So a
   quarter of the bars are signed in time and kept back until the first cut.
+
+## What was run
+
+Seeds 41 to 464 and 41,000,001 to 41,001,409 held every invariant: 1,833 days, 182 of them at 14 of 21 and 536 with several shards.
+Twelve bugs were planted in the order of a line, ties, funds, retired forms, reads and bars, and each is caught within the first 30 seeds.
