@@ -6,6 +6,7 @@ import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.DeferredStep;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMemory;
@@ -21,7 +22,6 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Stage;
-import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,14 +37,6 @@ final class AuctionRun {
             Consumer<Command> submit,
             ToLongBiFunction<Auction, Integer> committedCents,
             HeapBudget heap) {}
-
-    private static final Duration TICK = Duration.ofMillis(100);
-
-    /** How long a settled auction stays in memory, for slower peers' sake and to finish its own revealed set. */
-    private static final long LINGER_NS = Duration.ofSeconds(10).toNanos();
-
-    /** Clocks in good order, and the heartbeats that tell of them, are closer together than this. */
-    private static final long EARLY_NS = Duration.ofSeconds(2).toNanos();
 
     private final Shared shared;
     private final Self self;
@@ -78,7 +70,7 @@ final class AuctionRun {
         this.opening = newOpening();
         this.tallying = newTallying();
         this.unsettledAtNs = self.host().monotonicNs();
-        self.repeat(TICK, this::tick);
+        self.repeat(Timer.AUCTION_ROUND.duration(), this::tick);
     }
 
     Auction auction() {
@@ -137,12 +129,12 @@ final class AuctionRun {
     boolean isSealedEarlyBy(int validator) {
         return closing.hasSealed(validator)
                 && self.host().wallNs() + self.liveness().medianClockAheadNs()
-                        < auction.listing().closeNs() - EARLY_NS;
+                        < auction.listing().closeNs() - Timer.SEALED_EARLY.ns();
     }
 
     /** Whether a settled auction can leave memory. */
     boolean isSpent() {
-        return isSettled() && self.host().monotonicNs() - unsettledAtNs > LINGER_NS;
+        return isSettled() && self.host().monotonicNs() - unsettledAtNs > Timer.LINGER.ns();
     }
 
     void stop() {

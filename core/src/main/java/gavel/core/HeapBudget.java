@@ -2,11 +2,11 @@ package gavel.core;
 
 import gavel.core.admission.Rooms;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -16,8 +16,6 @@ import java.util.stream.IntStream;
  * that is held. Batches are fetched from the top down, so an auction's size is known before it takes that memory.
  */
 final class HeapBudget {
-    /** A full shard is unlocked by then, and as long is left for the result.  */
-    private static final long OVERDUE_NS = Duration.ofSeconds(15).toNanos();
 
     private final Self self;
     private final Collection<AuctionRun> runs;
@@ -126,7 +124,8 @@ final class HeapBudget {
             long sinceCloseNs = self.host().wallNs() - run.auction().listing().closeNs();
             return peers < self.cluster().quorum()
                     ? sinceCloseNs >= 0
-                    : sinceCloseNs >= OVERDUE_NS && run.auction().stage() == Stage.CLOSED;
+                    : sinceCloseNs >= Timer.OPENING_OVERDUE.ns()
+                            && run.auction().stage() == Stage.CLOSED;
         });
     }
 

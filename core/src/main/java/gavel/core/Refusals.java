@@ -1,6 +1,7 @@
 package gavel.core;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.log.ControlLog;
 import gavel.core.log.Freshness;
 import gavel.core.receipt.ClientRequest;
@@ -30,12 +31,6 @@ import java.util.stream.IntStream;
 final class Refusals {
     /** The most entries whose requests wait here. Strangers get half, so they cannot take a trader's place. */
     private static final int MOST_WAITING = 32_768;
-
-    /** Refusals come all through a rush, and a question costs as many packets as a tick. So they share one in each such time. */
-    private static final long PERIOD_NS = Duration.ofMillis(200).toNanos();
-
-    /** How long a refusal may keep back the receipts in its request. */
-    private static final Duration BESIDE_RECEIPTS = Duration.ofMillis(100);
 
     /**
      * What could have made a reason pass. If this is the same before and after the wait, the reason was true before it. A
@@ -111,14 +106,14 @@ final class Refusals {
         }
         gathering.add(wait);
         if (!answers.certificates().isEmpty()) {
-            self.host().after(BESIDE_RECEIPTS, () -> wait.end(false));
+            self.host().after(Timer.REFUSAL_BESIDE_RECEIPTS.duration(), () -> wait.end(false));
         }
     }
 
     private void ask() {
         List<Wait> group = gathering;
         gathering = new ArrayList<>();
-        nextQuestionNs = self.host().monotonicNs() + PERIOD_NS;
+        nextQuestionNs = self.host().monotonicNs() + Timer.REFUSAL_PERIOD.ns();
         whenCurrent(group.stream().anyMatch(wait -> wait.restsOnBooks), current -> {
             for (Wait wait : group) {
                 waiting -= wait.entries;

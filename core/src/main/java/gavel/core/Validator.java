@@ -1,10 +1,10 @@
 package gavel.core;
 
 import gavel.core.host.Host;
-import gavel.core.host.Liveness;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
+import gavel.core.host.Timer;
 import gavel.core.lane.Held;
 import gavel.core.log.ControlLog;
 import gavel.core.message.BiddingMessage;
@@ -57,8 +57,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Validator {
 
-    private static final Duration REST_UNTIL_CLOSE = Duration.ofMinutes(10);
-
     private final Self self;
     private final Results results;
     private final Shares shares;
@@ -108,7 +106,7 @@ public final class Validator {
     public void start() {
         followLedger();
         beat();
-        self.repeat(Liveness.HEARTBEAT, this::beat);
+        self.repeat(Timer.HEARTBEAT.duration(), this::beat);
         recovery.start();
     }
 
@@ -234,7 +232,7 @@ public final class Validator {
 
     /** About how long a batch now takes to get its receipts. For any thread. */
     public long receiptsTakeNs() {
-        return self.receiptsTakeNs();
+        return self.strain().receiptsTakeNs();
     }
 
     /** Takes a client's entries, and replies once each has a receipt or will not get one here soon. */
@@ -324,7 +322,7 @@ public final class Validator {
     private boolean beat() {
         long backlogNs = Opening.backlogNs(
                 runs.values().stream().map(AuctionRun::opening).toList());
-        long soonNs = self.host().wallNs() + REST_UNTIL_CLOSE.toNanos();
+        long soonNs = self.host().wallNs() + Timer.REST_UNTIL_CLOSE.ns();
         boolean mayRest = !refilling()
                 && runs.values().stream()
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);

@@ -2,9 +2,9 @@ package gavel.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.host.Liveness;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.log.ControlLog;
 import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
@@ -140,7 +140,7 @@ public final class LogNet {
             }
             node.host().sent.clear();
         });
-        if (nowMs++ % Liveness.HEARTBEAT.toMillis() == 0) {
+        if (nowMs++ % Timer.HEARTBEAT.duration().toMillis() == 0) {
             up.keySet()
                     .forEach(from -> up.forEach((to, node) -> {
                         if (from.shard() == to.shard()) {

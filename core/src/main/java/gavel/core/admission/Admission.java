@@ -2,6 +2,7 @@ package gavel.core.admission;
 
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.Held;
 import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Proposer;
@@ -9,6 +10,7 @@ import gavel.core.lane.Replica;
 import gavel.core.lane.Ticker;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Lookups;
+import gavel.core.receipt.Pace;
 import gavel.core.receipt.Receipts;
 import gavel.core.receipt.Sender;
 import gavel.core.receipt.SlotIndex;
@@ -21,7 +23,6 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,13 +37,12 @@ import java.util.function.Supplier;
  * goes past the listing, the cryptography, the funds and the room into this process's own lane.
  */
 public final class Admission {
-    /** Heartbeats take about so long, so peers' clocks seem that far behind. */
-    private static final long SEEMS_BEHIND_NS = Duration.ofMillis(50).toNanos();
 
     private final Self self;
     private final Supplier<Auction> auction;
     private final Replica replica;
     private final Proposer proposer;
+    private final Pace pace;
     private final Receipts receipts;
     private final Lookups lookups;
     private final SlotIndex slots;
@@ -59,6 +59,7 @@ public final class Admission {
             Supplier<Auction> auction,
             Replica replica,
             Proposer proposer,
+            Pace pace,
             Receipts receipts,
             Lookups lookups,
             SlotIndex slots,
@@ -71,6 +72,7 @@ public final class Admission {
         this.auction = auction;
         this.replica = replica;
         this.proposer = proposer;
+        this.pace = pace;
         this.receipts = receipts;
         this.lookups = lookups;
         this.slots = slots;
@@ -209,10 +211,11 @@ public final class Admission {
             // Nobody votes there, so what this process has inherited is all that can ever count.
             return Optional.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
         }
-        if (receipts.isCutOff()) {
+        Pace.State state = pace.state();
+        if (state == Pace.State.CUT_OFF) {
             return Optional.of(Reason.NO_QUORUM);
         }
-        return receipts.isStalled() || self.store().isStalled() || proposer.roomLeft() <= 0
+        return state == Pace.State.STALLED || self.store().isStalled() || proposer.roomLeft() <= 0
                 ? Optional.of(Reason.BUSY)
                 : Optional.empty();
     }
@@ -221,7 +224,7 @@ public final class Admission {
         if (auction.get().stage() == Stage.CANCELLED) {
             return Reason.CANCELLED;
         }
-        long shardsTimeNs = self.host().wallNs() + self.liveness().medianClockAheadNs() + SEEMS_BEHIND_NS;
+        long shardsTimeNs = self.host().wallNs() + self.liveness().medianClockAheadNs() + Timer.CLOCK_SEEMS_BEHIND.ns();
         // If only this clock has reached the close, the client has no time to wait here.
         return replica.isCut() || shardsTimeNs >= auction.get().listing().closeNs() ? Reason.CLOSED : Reason.NOT_READY;
     }

@@ -1,6 +1,7 @@
 package gavel.core.admission;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.Proposer;
 import gavel.core.lane.ShardLimits;
 import gavel.crypto.sign.VerifyingKey;
@@ -8,7 +9,6 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Bidders;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -16,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges whether an account may add a sound entry to this validator's lane: by its limit, its funds and the room. */
 public final class Allotment {
-    private static final long RECOUNT_NS = Duration.ofSeconds(1).toNanos();
-
-    /** Funds alone get no room while share work is this far behind, since the results would wait for it. */
-    private static final long MOST_BACKLOG_NS = Duration.ofSeconds(5).toNanos();
-
-    private static final long LAST_SECONDS_NS = Duration.ofSeconds(10).toNanos();
 
     /** A batch takes room itself, and so does the one that records it. Its first entry pays for both. */
     static final int FIRST_ENTRYS_WEIGHT = 3;
@@ -77,7 +71,7 @@ public final class Allotment {
     }
 
     public void closesIn(long leftNs) {
-        room.closeIsNear(leftNs <= LAST_SECONDS_NS);
+        room.closeIsNear(leftNs <= Timer.LAST_ROOM.ns());
     }
 
     /** Every firm batch with an earlier stamp is in the book. */
@@ -182,7 +176,7 @@ public final class Allotment {
     }
 
     private boolean takeRoom(Bidder bidder, double stake, int weight, int free) {
-        boolean funded = backlogNs < MOST_BACKLOG_NS && bidders.get().fundsCents(bidder.account()) > 0;
+        boolean funded = backlogNs < Timer.MOST_BACKLOG.ns() && bidders.get().fundsCents(bidder.account()) > 0;
         int forBids = free - Proposer.keptForChanges(self);
         return room.take(bidder.tenant(), funded, stake, weight, forBids, census().accounts());
     }
@@ -193,7 +187,7 @@ public final class Allotment {
     }
 
     private Census census() {
-        if (census == null || self.host().monotonicNs() - countedNs >= RECOUNT_NS) {
+        if (census == null || self.host().monotonicNs() - countedNs >= Timer.RECOUNT.ns()) {
             countedNs = self.host().monotonicNs();
             census = Census.of(
                     bidders.get(),

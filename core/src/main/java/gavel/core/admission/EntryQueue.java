@@ -4,12 +4,12 @@ import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.core.receipt.ClientRequest;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Scrutiny;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,15 +38,6 @@ final class EntryQueue {
             boolean hasWaited) {}
 
     record Verdict(Arrival arrival, Optional<Reason> flaw) {}
-
-    /** After this long a client would rather have been refused. */
-    private static final long LONGEST_WAIT_NS = Duration.ofSeconds(1).toNanos();
-
-    /**
-     * The same for an entry that has been checked. Past capacity each is checked just as its time runs out, so with one
-     * limit for both, all the checks would be in vain.
-     */
-    private static final long LONGEST_WAIT_IF_CHECKED_NS = 2 * LONGEST_WAIT_NS;
 
     private final Host host;
     private final Scrutiny scrutiny;
@@ -109,8 +100,8 @@ final class EntryQueue {
 
     /** A tick refuses what has waited too long. This does so when there is none, as while a sync does not end. */
     void expireWithoutTicks() {
-        if (!isEmpty() && host.monotonicNs() - tickedNs > LONGEST_WAIT_IF_CHECKED_NS) {
-            Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > LONGEST_WAIT_IF_CHECKED_NS;
+        if (!isEmpty() && host.monotonicNs() - tickedNs > Timer.BATCH_WAIT.ns()) {
+            Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > Timer.BATCH_WAIT.ns();
             Stream.concat(checked.removeWhile(isLate).stream(), unchecked.removeWhile(isLate).stream())
                     .forEach(arrival -> arrival.seat().refuse(Reason.BUSY));
         }
@@ -120,7 +111,7 @@ final class EntryQueue {
     Optional<Arrival> poll() {
         while (!checked.isEmpty()) {
             Arrival next = checked.remove();
-            if (waitedNs(next) <= LONGEST_WAIT_IF_CHECKED_NS) {
+            if (waitedNs(next) <= Timer.BATCH_WAIT.ns()) {
                 return Optional.of(next);
             }
             next.seat().refuse(Reason.BUSY);
@@ -159,7 +150,7 @@ final class EntryQueue {
         List<Arrival> arrivals = new ArrayList<>();
         while (arrivals.size() < most && !unchecked.isEmpty()) {
             Arrival next = unchecked.remove();
-            if (waitedNs(next) > LONGEST_WAIT_NS || (suspects.includes(next.source()) && !suspects.takeCheck())) {
+            if (waitedNs(next) > Timer.CHECK_WAIT.ns() || (suspects.includes(next.source()) && !suspects.takeCheck())) {
                 next.seat().refuse(Reason.BUSY);
             } else {
                 arrivals.add(next);

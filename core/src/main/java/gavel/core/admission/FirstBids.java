@@ -1,8 +1,8 @@
 package gavel.core.admission;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.protocol.ledger.Bidders;
-import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -11,8 +11,6 @@ import java.util.stream.IntStream;
 final class FirstBids implements IntSupplier {
     /** More than most accounts place on a standard day. Nobody's withdrawals take the room for them. */
     static final int OF_AN_ACCOUNT = 15;
-
-    private static final long RECOUNT_NS = Duration.ofSeconds(1).toNanos();
 
     private final Self self;
     private final Supplier<Bidders> bidders;
@@ -28,7 +26,7 @@ final class FirstBids implements IntSupplier {
 
     @Override
     public int getAsInt() {
-        if (toCome < 0 || self.host().monotonicNs() - countedNs >= RECOUNT_NS) {
+        if (toCome < 0 || self.host().monotonicNs() - countedNs >= Timer.RECOUNT.ns()) {
             countedNs = self.host().monotonicNs();
             Bidders all = bidders.get();
             toCome = IntStream.range(0, all.count())

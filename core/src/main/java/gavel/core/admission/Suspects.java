@@ -1,7 +1,7 @@
 package gavel.core.admission;
 
 import gavel.core.host.Host;
-import java.time.Duration;
+import gavel.core.host.Timer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -17,7 +17,6 @@ final class Suspects {
     /** The same for a whole connection, to which one account adds only until it is itself suspect. */
     private static final int CONNECTION_SCORE = 8 * SUSPECT_SCORE;
 
-    private static final long NS_PER_CHECK = Duration.ofMillis(2).toNanos();
     private static final int CHECKS_AT_ONCE = 32;
     private static final int MOST_REMEMBERED = 1 << 17;
     private static final int ANY_ACCOUNT = -1;
@@ -45,7 +44,7 @@ final class Suspects {
 
     Suspects(Host host) {
         this.host = host;
-        this.nextCheckNs = host.monotonicNs() - CHECKS_AT_ONCE * NS_PER_CHECK;
+        this.nextCheckNs = host.monotonicNs() - CHECKS_AT_ONCE * Timer.SUSPECT_CHECK.ns();
     }
 
     boolean includes(Source source) {
@@ -58,7 +57,9 @@ final class Suspects {
         if (nextCheckNs - nowNs > 0) {
             return false;
         }
-        nextCheckNs = nowNs - Math.min(nowNs - nextCheckNs, CHECKS_AT_ONCE * NS_PER_CHECK) + NS_PER_CHECK;
+        nextCheckNs = nowNs
+                - Math.min(nowNs - nextCheckNs, CHECKS_AT_ONCE * Timer.SUSPECT_CHECK.ns())
+                + Timer.SUSPECT_CHECK.ns();
         return true;
     }
 

@@ -1,6 +1,6 @@
 package gavel.core.admission;
 
-import java.time.Duration;
+import gavel.core.host.Timer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,8 +9,6 @@ import java.util.Map;
  * it sees left, and takes no more until it has counted what the others admitted meanwhile.
  */
 final class UncountedEntries {
-    /** By then what another validator has admitted is in a firm batch here. */
-    private static final long UNTIL_FIRM_NS = Duration.ofMillis(500).toNanos();
 
     private final int validators;
     private Map<Integer, Integer> earlier = new HashMap<>();
@@ -25,7 +23,7 @@ final class UncountedEntries {
     void advance(long countedNs, long nowNs) {
         // The clock may have been set back.
         recentSinceNs = Math.min(recentSinceNs, nowNs);
-        if (Math.min(countedNs, nowNs) - recentSinceNs > UNTIL_FIRM_NS) {
+        if (Math.min(countedNs, nowNs) - recentSinceNs > Timer.UNTIL_FIRM.ns()) {
             earlier = recent;
             recent = new HashMap<>();
             recentSinceNs = nowNs;

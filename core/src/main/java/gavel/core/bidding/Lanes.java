@@ -9,6 +9,7 @@ import gavel.core.admission.Deposits;
 import gavel.core.admission.Rooms;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.Allowances;
 import gavel.core.lane.Checker;
 import gavel.core.lane.FirmLanes;
@@ -29,6 +30,7 @@ import gavel.core.message.LaneMessage;
 import gavel.core.receipt.BookBarrier;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Lookups;
+import gavel.core.receipt.Pace;
 import gavel.core.receipt.Receipts;
 import gavel.core.receipt.Sender;
 import gavel.core.receipt.SlotIndex;
@@ -61,10 +63,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One auction's lanes at one process. It wires the parts together, routes their messages, and runs the tick. */
 public final class Lanes {
-    private static final int ROUNDS_PER_SWEEP = 10;
-
-    /** Or a stream of questions could make this process use up its allowance at every peer. */
-    private static final long BETWEEN_SETTLES_NS = Duration.ofMillis(4).toNanos();
+    private static final int ROUNDS_PER_SWEEP = Timer.SWEEP.inStepsOf(Timer.AUCTION_ROUND);
 
     /** The lane's id depends on the boot, so it exists only after recovery. */
     private record Owner(Proposer proposer, Admission admission) {}
@@ -79,6 +78,7 @@ public final class Lanes {
     private final Ticker ticker;
     private final TickInbox inbox;
     private final Voter voter;
+    private final Pace pace;
     private final Receipts receipts;
     private final Repair repair;
     private final Inheritance inheritance;
@@ -121,7 +121,7 @@ public final class Lanes {
         this.auction = auction;
         this.open = open;
         this.onCertified = onCertified;
-        this.settledNs = self.host().monotonicNs() - BETWEEN_SETTLES_NS;
+        this.settledNs = self.host().monotonicNs() - Timer.BETWEEN_SETTLES.ns();
         this.others = self.others();
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
@@ -129,7 +129,8 @@ public final class Lanes {
         this.inbox = new TickInbox(self, auction.get(), replica, allowances);
         this.voter =
                 new Voter(self, replica, listing.closeNs(), auction.get().hasLines(), this::isStalled, this::wakeAfter);
-        this.receipts = new Receipts(self, replica, listing.closeNs(), this::beforeAskingAcks);
+        this.pace = new Pace(self, replica);
+        this.receipts = new Receipts(self, replica, pace, listing.closeNs(), this::beforeAskingAcks);
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
@@ -191,6 +192,7 @@ public final class Lanes {
                             auction,
                             replica,
                             proposer,
+                            pace,
                             receipts,
                             lookups,
                             slots,
@@ -291,7 +293,7 @@ public final class Lanes {
     public Duration lastVotesWait() {
         inbox.drain();
         boolean lacking = replica.lanes().stream().anyMatch(lane -> lane.looseWeight() > 0);
-        return Duration.ofNanos(lacking ? receipts.usualNs() / 2 : 0);
+        return Duration.ofNanos(lacking ? pace.usualNs() / 2 : 0);
     }
 
     /** Acks the last batches of the report that {@link Tips#report} has just made and saved. */
@@ -418,7 +420,7 @@ public final class Lanes {
             ticker.wake();
         } else if (!settling) {
             settling = true;
-            long restNs = settledNs + BETWEEN_SETTLES_NS - self.host().monotonicNs();
+            long restNs = settledNs + Timer.BETWEEN_SETTLES.ns() - self.host().monotonicNs();
             self.host().after(Duration.ofNanos(Math.max(0, restNs)), this::settle);
         }
     }
@@ -475,7 +477,7 @@ public final class Lanes {
         }
 
         private void onSynced(long number, long startNs) {
-            receipts.syncTook(self.host().monotonicNs() - startNs);
+            pace.syncTook(self.host().monotonicNs() - startNs);
             send(number);
         }
 

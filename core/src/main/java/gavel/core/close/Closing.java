@@ -3,6 +3,7 @@ package gavel.core.close;
 import gavel.core.bidding.Lanes;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.message.CloseMessage;
 import gavel.protocol.api.Reason;
@@ -35,9 +36,6 @@ public final class Closing {
 
     /** A report from each validator that has sealed, to remind it should it lose its disk. */
     public static final Table<Report> SEALS = new Table<>("seal", Report.class);
-
-    private static final long REPORT_AGAIN_NS = Duration.ofMillis(400).toNanos();
-    private static final long ALARM_NS = Duration.ofMillis(250).toNanos();
 
     private final Self self;
     private final Digest auction;
@@ -107,7 +105,7 @@ public final class Closing {
             seal();
             self.host().after(lanes.lastVotesWait(), this::reportFirst);
             lanes.end(Reason.CLOSED);
-        } else if (reported != null && self.host().monotonicNs() - reportedNs >= REPORT_AGAIN_NS) {
+        } else if (reported != null && self.host().monotonicNs() - reportedNs >= Timer.REPORT_AGAIN.ns()) {
             report(reported);
         }
     }
@@ -172,7 +170,7 @@ public final class Closing {
 
     private void setAlarm() {
         long leftNs = closeNs - self.host().wallNs();
-        if (!alarmSet && leftNs < ALARM_NS) {
+        if (!alarmSet && leftNs < Timer.CLOSE_ALARM.ns()) {
             alarmSet = true;
             self.host().after(Duration.ofNanos(Math.max(leftNs, 1_000)), () -> {
                 alarmSet = false;

@@ -1,7 +1,6 @@
 package gavel.core.host;
 
 import gavel.core.message.Message;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,8 +11,6 @@ import java.util.TreeMap;
  * It is a hint for speed: no safety rule may rest on it.
  */
 public final class Congestion {
-    /** A full link delays heartbeats too, so a peer is given longer than {@link gavel.core.host.Liveness} gives it. */
-    private static final long GONE_NS = Duration.ofSeconds(3).toNanos();
 
     /** A link that has carried an echo in this boot. Any other is more likely to be down than full. */
     private static final class Link {
@@ -46,7 +43,7 @@ public final class Congestion {
     public void tick() {
         for (Peer peer : self.others()) {
             Link link = links.get(peer.validator());
-            if (link != null && !self.liveness().heardWithin(peer.validator(), GONE_NS)) {
+            if (link != null && !self.liveness().heardWithin(peer.validator(), Timer.CONGESTED_SILENCE.ns())) {
                 link.awaited = false;
             } else if (link == null ? self.liveness().alive(peer.validator()) : link.awaited) {
                 self.send(peer, new Message.Ping(self.host().monotonicNs()));

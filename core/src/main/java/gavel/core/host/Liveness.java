@@ -2,7 +2,6 @@ package gavel.core.host;
 
 import gavel.core.message.Message;
 import gavel.protocol.Cluster;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,12 +9,8 @@ import java.util.stream.IntStream;
 
 /** Which processes of this shard were heard from lately. It is a hint for speed: no safety rule may rest on it. */
 public final class Liveness {
-    public static final Duration HEARTBEAT = Duration.ofMillis(250);
-    private static final long SILENT_NS = Duration.ofMillis(800).toNanos();
     /** Heartbeats are most of an idle process's work, so at rest it sends one in so many, and is given as much longer. */
     private static final int REST_BEATS = 4;
-
-    private static final long MAX_BACKLOG_NS = Duration.ofHours(1).toNanos();
 
     private final Cluster cluster;
     private final int self;
@@ -43,7 +38,7 @@ public final class Liveness {
         this.firstAsked = self;
         Arrays.fill(lotsThatFit, Integer.MAX_VALUE);
         Arrays.setAll(clocks, _ -> new PeerClock(host));
-        Arrays.fill(heardNs, host.monotonicNs() - SILENT_NS);
+        Arrays.fill(heardNs, host.monotonicNs() - Timer.SILENCE.ns());
     }
 
     public void heard(int validator) {
@@ -55,7 +50,7 @@ public final class Liveness {
         active[validator] = beat.active();
         resting[validator] = beat.resting();
         lotsThatFit[validator] = beat.lotsThatFit();
-        backlogNs[validator] = Math.clamp(beat.backlogNs(), 0, MAX_BACKLOG_NS);
+        backlogNs[validator] = Math.clamp(beat.backlogNs(), 0, Timer.LONGEST_BACKLOG.ns());
     }
 
     /** Sends this beat's heartbeat, unless it is left out. A peer that is recovering is owed every one. */
@@ -169,6 +164,7 @@ public final class Liveness {
 
     private boolean aliveAt(int validator, long nowNs) {
         return validator == self
-                || nowNs - heardNs[validator] < (resting[validator] ? REST_BEATS * SILENT_NS : SILENT_NS);
+                || nowNs - heardNs[validator]
+                        < (resting[validator] ? REST_BEATS * Timer.SILENCE.ns() : Timer.SILENCE.ns());
     }
 }

@@ -16,8 +16,6 @@ import java.util.stream.IntStream;
 
 /** This process as all of its state machines see it: who it is, whom it hears, and whether it may vote yet. */
 public final class Self {
-    private static final long STRAINED_NS = Duration.ofMillis(200).toNanos();
-
     private static final int GOING_FIRST = 5;
 
     private final Cluster cluster;
@@ -26,13 +24,12 @@ public final class Self {
     private final Host host;
     private final List<Peer> shardPeers;
     private final Liveness liveness;
+    private final Strain strain;
     private final Congestion congestion;
     private final CloseTimes closeTimes;
     private final SignatureAllowance signatures = new SignatureAllowance();
     private Boots boots;
     private boolean active;
-    private long unackedNs;
-    private volatile long receiptsTakeNs;
 
     public Self(Cluster cluster, Peer peer, SigningKey identity, Host host) {
         this.cluster = cluster;
@@ -43,32 +40,10 @@ public final class Self {
                 .mapToObj(validator -> new Peer(validator, peer.shard()))
                 .toList();
         this.liveness = new Liveness(cluster, peer.validator(), host);
+        this.strain = new Strain(cluster, liveness);
         this.congestion = new Congestion(this);
         this.closeTimes = new CloseTimes(host);
         this.boots = Boots.none(cluster.size());
-    }
-
-    /** About how long a batch of its own lane now waits for its receipts. For any thread. */
-    public long receiptsTakeNs() {
-        return receiptsTakeNs;
-    }
-
-    /**
-     * Whether work that can wait should. Receipts are very slow, or so few validators are left that this one's delays
-     * would be everyone's.
-     */
-    public boolean isStrained() {
-        int fewLeft = Math.min(cluster.size() - 1, cluster.quorum() + (cluster.size() - cluster.quorum()) / 3);
-        return unackedNs > STRAINED_NS || (unackedNs > 0 && liveness.heardWithin(STRAINED_NS / 2) <= fewLeft);
-    }
-
-    /** How long the oldest batch of its own lane has waited for its receipts. */
-    public void unackedFor(long ns) {
-        unackedNs = ns;
-    }
-
-    public void receiptsTake(long ns) {
-        receiptsTakeNs = ns;
     }
 
     public SignatureAllowance signatures() {
@@ -105,6 +80,10 @@ public final class Self {
 
     public Liveness liveness() {
         return liveness;
+    }
+
+    public Strain strain() {
+        return strain;
     }
 
     public Congestion congestion() {

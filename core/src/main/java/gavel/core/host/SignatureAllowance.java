@@ -3,9 +3,9 @@ package gavel.core.host;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * How many signatures each peer may have the core's thread check, in all auctions together. A good one takes about 7
@@ -27,14 +27,9 @@ public final class SignatureAllowance {
         final long signatureNs;
 
         Kind(int perSecond) {
-            this.signatureNs = Duration.ofSeconds(1).toNanos() / perSecond;
+            this.signatureNs = TimeUnit.SECONDS.toNanos(1) / perSecond;
         }
     }
-
-    /** A peer may be so far ahead of its rate, and one message more. */
-    private static final long AHEAD_NS = Duration.ofSeconds(2).toNanos();
-
-    private static final long AFTER_A_FORGERY_NS = Duration.ofSeconds(1).toNanos();
 
     /** However little it names, it has this process sign its votes for a whole lane again. */
     private static final int LEAST_FOR_A_QUESTION = 16;
@@ -79,7 +74,8 @@ public final class SignatureAllowance {
 
     /** Whether the peer would take more certificates. It is stricter than the peer, so that no answer travels in vain. */
     public boolean mayAnswer(int validator, long nowNs) {
-        return paidNs.getOrDefault(new Account(validator, Kind.ANSWERS), nowNs) - nowNs <= AHEAD_NS / 2;
+        return paidNs.getOrDefault(new Account(validator, Kind.ANSWERS), nowNs) - nowNs
+                <= Timer.ALLOWANCE_AHEAD.ns() / 2;
     }
 
     public void answered(int validator, int signatures, long nowNs) {
@@ -90,13 +86,15 @@ public final class SignatureAllowance {
     public void forged(int validator, long nowNs) {
         for (Kind kind : Kind.values()) {
             paidNs.merge(
-                    new Account(validator, kind), nowNs + AHEAD_NS + AFTER_A_FORGERY_NS, SignatureAllowance::later);
+                    new Account(validator, kind),
+                    nowNs + Timer.ALLOWANCE_AHEAD.ns() + Timer.AFTER_A_FORGERY.ns(),
+                    SignatureAllowance::later);
         }
     }
 
     private boolean spend(Account account, long nowNs, int signatures) {
         long fromNs = later(paidNs.getOrDefault(account, nowNs), nowNs);
-        if (fromNs - nowNs > AHEAD_NS) {
+        if (fromNs - nowNs > Timer.ALLOWANCE_AHEAD.ns()) {
             return false;
         }
         paidNs.put(account, fromNs + signatures * account.kind().signatureNs);

@@ -22,11 +22,11 @@ public enum Threshold {
     /** Entries that wait for their check, past which those who have sent the most are refused. */
     WAITING(32_768),
     /** The least time between two ticks. */
-    TICK_SPACING_MS(8),
+    TICK_SPACING_MS(Timer.TICK_SPACING.ms()),
     /** How long a tick waits for the slowest peers, once a quorum's ticks have come. */
-    TICK_GATHERING_MS(2),
+    TICK_GATHERING_MS(Timer.TICK_GATHERING.ms()),
     /** How long it waits for that quorum. */
-    TICK_PATIENCE_MS(30),
+    TICK_PATIENCE_MS(Timer.TICK_PATIENCE.ms()),
     /** Chunks whose witnesses' signatures are verified in one job. */
     BELIEVER_JOB(128),
     /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */

@@ -6,7 +6,7 @@
  *       A real process and the simulator each provide one.
  *   <li>{@link gavel.core.host.Self} is this process, with what all its auctions share: whom it hears ({@code Liveness}),
  *       whose links are backed up ({@code Congestion}), and how many signatures each peer may still have checked.
- *   <li>{@code Threshold} has the sizes that the simulator varies, and {@code Mark} the paths that it counts.
+ *   <li>{@link gavel.core.host.Timer} has every wait and period, {@code Threshold} the sizes that the simulator varies, and {@code Mark} the paths that it counts.
  * </ul>
  */
 package gavel.core.host;

@@ -7,12 +7,12 @@ import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.close.Cut;
-import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /** How much of this process's attention each peer has left in one auction in the current second. */
 public final class Allowances {
-    private static final long WINDOW_NS = Duration.ofSeconds(1).toNanos();
+    private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Host host;
     private final SignatureAllowance signatures;

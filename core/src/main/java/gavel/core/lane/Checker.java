@@ -114,7 +114,7 @@ public final class Checker implements FirmLanes {
     public void advance() {
         restampWholeLanes();
         while (jobs
-                < (self.isStrained() && !awaited.getAsBoolean()
+                < (self.strain().isHigh() && !awaited.getAsBoolean()
                         ? 1
                         : self.host().workers())) {
             Load load = take();

@@ -6,14 +6,12 @@ import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.StoredBatch;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** A batch that a peer has served, and whose entries match its header. */
 public record Fetched(StoredBatch batch, BatchId id, MerkleTree tree) {
-    public static final Duration WAIT = Duration.ofMillis(250);
 
     /** The leading batches that match their headers, from the one asked for down. */
     public static Optional<List<Fetched>> chained(Cluster cluster, LaneMessage.Batches reply) {

@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchCertificate;
@@ -12,7 +13,6 @@ import gavel.protocol.lane.Stamp;
 import gavel.protocol.lane.Stamps;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,8 +39,6 @@ public final class Proposer {
      * peers hold of earlier lanes.
      */
     public static final int SPARE_ROOM = 4096;
-
-    private static final long SHORTEST_ROUND_NS = Duration.ofMillis(25).toNanos();
 
     private final Self self;
     private final Replica replica;
@@ -91,7 +89,7 @@ public final class Proposer {
         forgetCertified();
         return !uncertifiedSinceNs.isEmpty()
                 && self.host().monotonicNs() - uncertifiedSinceNs.getFirst()
-                        > 3 * Math.clamp(toCertificateNs.value(), SHORTEST_ROUND_NS, 8 * SHORTEST_ROUND_NS);
+                        > 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
     }
 
     /**

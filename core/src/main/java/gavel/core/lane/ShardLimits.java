@@ -2,7 +2,6 @@ package gavel.core.lane;
 
 import gavel.core.host.Self;
 import gavel.protocol.close.Cut;
-import java.time.Duration;
 
 /** What dishonest validators and bidders can make a process hold. Every validator must have the same. */
 public final class ShardLimits {
@@ -32,9 +31,6 @@ public final class ShardLimits {
 
     /** An owner that has so many in its own lanes, where each kill may leave some, takes no more entries. */
     static final int OWN_CLAIMS = 512;
-
-    /** How far past the vote clock's floor an aim is acked. That much a recovering process takes on a peer's bare word. */
-    public static final long AIM_PAST_FLOOR_NS = Duration.ofMillis(100).toNanos();
 
     /** Entries that a process looks at from one sender in a second. A signature counts as {@link #SIGNATURE_COST}. */
     static final int ENTRIES_PER_SECOND = 400_000;

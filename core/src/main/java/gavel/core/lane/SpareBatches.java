@@ -3,6 +3,7 @@ package gavel.core.lane;
 import gavel.core.fetch.Fetcher;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.BatchId;
@@ -39,7 +40,7 @@ public final class SpareBatches {
         this.disk = disk;
         this.fetcher = new Fetcher<>(
                 self,
-                Fetched.WAIT,
+                Timer.BATCH_FETCH.duration(),
                 self::others,
                 batch -> new LaneMessage.Fetch(disk.auction(), batch, batch.number()));
         disk.scanSpares(this::add);

@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -33,8 +34,6 @@ public final class Ticker {
     /** Signing is about a twentieth of what a tick costs whatever it carries, so ticks take under half of a machine. */
     private static final int SPACING_PER_SIGNING_TIME = 48;
 
-    private static final long LONGEST_SPACING_NS = Duration.ofMillis(64).toNanos();
-
     /** The core wakes so many ticks before a quorum's, to deal with those that have come while nothing waits for it. */
     private static final int WAKE_AHEAD = 3;
 
@@ -56,7 +55,7 @@ public final class Ticker {
         this.self = self;
         this.steps = steps;
         this.numbers = new long[self.cluster().size()];
-        this.spokeNs = self.host().monotonicNs() - 2 * LONGEST_SPACING_NS;
+        this.spokeNs = self.host().monotonicNs() - 2 * Timer.LONGEST_TICK_SPACING.ns();
         this.beganNs = spokeNs;
     }
 
@@ -162,7 +161,7 @@ public final class Ticker {
     private long spacingNs() {
         long affordableNs =
                 signingNs.value() * SPACING_PER_SIGNING_TIME / self.host().workers();
-        return Math.max(ms(Threshold.TICK_SPACING_MS), Math.min(affordableNs, LONGEST_SPACING_NS));
+        return Math.max(ms(Threshold.TICK_SPACING_MS), Math.min(affordableNs, Timer.LONGEST_TICK_SPACING.ns()));
     }
 
     /** If it is not, this is called again then. */

@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.BatchCertificate;
@@ -76,9 +77,6 @@ public final class Voter {
     private interface Answer {
         void ack(int asker, Lane lane, Held batch);
     }
-
-    /** By then the record will have come. */
-    private static final long LONGEST_WAIT_FOR_AIM_NS = Duration.ofMillis(30).toNanos();
 
     private static final int ASKS_WAITING_PER_PEER = 512;
 
@@ -266,7 +264,7 @@ public final class Voter {
         while (known.aimsAcked < lane.height()) {
             Optional<Held> batch = lane.certified(known.aimsAcked + 1);
             long aimNs = batch.map(it -> aim(lane, it)).orElse(BatchHeader.NO_AIM);
-            if (aimNs >= wallNs && aimNs < wallNs + LONGEST_WAIT_FOR_AIM_NS) {
+            if (aimNs >= wallNs && aimNs < wallNs + Timer.AIM_WAIT.ns()) {
                 wakeAfter.accept(Duration.ofNanos(aimNs - wallNs + 1));
                 break;
             }
@@ -303,7 +301,7 @@ public final class Voter {
     private boolean ackAim(Lane lane, Held batch, long aimNs, long wallNs, long floorNs) {
         if (aimNs != BatchHeader.NO_AIM
                 && aimNs < wallNs
-                && aimNs <= floorNs + ShardLimits.AIM_PAST_FLOOR_NS
+                && aimNs <= floorNs + Timer.AIM_PAST_FLOOR.ns()
                 && ack(lane, batch, aimNs)) {
             self.host().mark(Mark.ACKED_AN_AIM);
             return true;

@@ -3,11 +3,11 @@ package gavel.core.lane;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +21,6 @@ import java.util.TreeMap;
  * <p>A process stores its own word, since after a restart of all there would be nobody left to vouch.
  */
 public final class Vouchers {
-
-    private static final long MIN_PERIOD_NS = Duration.ofMillis(80).toNanos();
-    /** While messages are this frequent, it is worth waiting for the next. */
-    private static final long RUSH_PERIOD_NS = Duration.ofMillis(350).toNanos();
-
-    private static final long PATIENCE_NS = Duration.ofMillis(500).toNanos();
-    /** How long a lane is checked here after its checkers have let this process wait in vain. */
-    private static final long DISTRUST_NS = Duration.ofSeconds(3).toNanos();
-
-    private static final long ASK_PERIOD_NS = Duration.ofMillis(500).toNanos();
 
     private final class Word {
         /** By validator. This one's own counts what it has checked and what it has taken on others' word. */
@@ -62,8 +52,8 @@ public final class Vouchers {
     public Vouchers(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
-        this.toldNs = nowNs() - RUSH_PERIOD_NS;
-        this.askedNs = nowNs() - ASK_PERIOD_NS;
+        this.toldNs = nowNs() - Timer.VOUCH_RUSH.ns();
+        this.askedNs = nowNs() - Timer.VOUCH_ASK_AGAIN.ns();
         this.disk = new LaneStore(self.store(), replica.auction());
         disk.wellSigned().forEach(found -> of(found.lane()).stored = found.number());
     }
@@ -92,7 +82,9 @@ public final class Vouchers {
     boolean await(LaneId lane, int number) {
         Word word = of(lane);
         long nowNs = nowNs();
-        if (Math.max(periodNs, nowNs - toldNs) > RUSH_PERIOD_NS || nowNs < word.distrustedUntilNs || isChecker(lane)) {
+        if (Math.max(periodNs, nowNs - toldNs) > Timer.VOUCH_RUSH.ns()
+                || nowNs < word.distrustedUntilNs
+                || isChecker(lane)) {
             return false;
         }
         // The clock runs until all that was firm at its start is covered, so slow checkers cannot fall far behind.
@@ -100,8 +92,8 @@ public final class Vouchers {
             word.awaited = Math.max(number, replica.lane(lane).firmHeight());
             word.awaitedSinceNs = nowNs;
         }
-        if (nowNs - word.awaitedSinceNs > PATIENCE_NS) {
-            word.distrustedUntilNs = nowNs + DISTRUST_NS;
+        if (nowNs - word.awaitedSinceNs > Timer.VOUCH_WAIT.ns()) {
+            word.distrustedUntilNs = nowNs + Timer.VOUCH_DISTRUST.ns();
             return false;
         }
         self.host().mark(Mark.AWAITED_WORD);
@@ -129,7 +121,8 @@ public final class Vouchers {
     /** Gives the peers this process's word, if there is enough news. */
     public void tell() {
         long nowNs = nowNs();
-        if (untoldEntries >= self.host().threshold(Threshold.WORTH_VOUCHING) && nowNs - toldNs >= MIN_PERIOD_NS) {
+        if (untoldEntries >= self.host().threshold(Threshold.WORTH_VOUCHING)
+                && nowNs - toldNs >= Timer.VOUCH_PERIOD.ns()) {
             untoldEntries = 0;
             periodNs = nowNs - toldNs;
             toldNs = nowNs;
@@ -140,7 +133,7 @@ public final class Vouchers {
 
     /** Asks for the peers' word, unless it has just done so. */
     void ask() {
-        if (nowNs() - askedNs >= ASK_PERIOD_NS) {
+        if (nowNs() - askedNs >= Timer.VOUCH_ASK_AGAIN.ns()) {
             askedNs = nowNs();
             self.host().mark(Mark.ASKED_FOR_WORD);
             self.broadcast(message(true));

@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Propose;
 import gavel.core.message.LogMessage.Voted;
@@ -73,7 +74,7 @@ final class Agreement {
     private final Locks locks;
     private final Patience patience;
     private final Ballots ballots;
-    private final Timing.Pace resend;
+    private final Timing.Period resend;
 
     /** Each leader's latest proposal, until its round comes. */
     private final Map<Integer, Propose> proposals = new TreeMap<>();
@@ -95,7 +96,7 @@ final class Agreement {
         this.candidates = new Candidates(self);
         this.locks = new Locks(self, proofs, candidates);
         this.ballots = new Ballots(self.cluster());
-        this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
+        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
     }
 
     void onPropose(int sender, Propose proposal) {

@@ -5,12 +5,12 @@ import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.log.Block;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,6 @@ import java.util.stream.LongStream;
  * the blocks, computes the checkpoint that follows from them, and has that vouched for like any new one.
  */
 final class Backfill {
-    private static final Duration WAIT = Duration.ofSeconds(1);
 
     /** The disk has every block and certified checkpoint up to the end of so many auctions, at this height. */
     public record Whole(int auctions, long height) {}
@@ -51,7 +50,7 @@ final class Backfill {
         this.ledger = ledger;
         this.archive = archive;
         this.checkpoints = checkpoints;
-        this.fetcher = new Fetcher<>(self, WAIT, this::sources, LogMessage.FetchHistory::new);
+        this.fetcher = new Fetcher<>(self, Timer.HISTORY_FETCH.duration(), this::sources, LogMessage.FetchHistory::new);
         this.whole = WHOLE.get(self.store()).orElse(new Whole(0, 0));
     }
 

@@ -5,6 +5,7 @@ import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Blocks;
 import gavel.core.message.LogMessage.FetchBlocks;
@@ -30,8 +31,6 @@ final class CatchUp {
 
     /** A peer this many blocks before the base is offered a snapshot, as is one with no block at all. */
     private static final int FAR_BEHIND = 1024;
-
-    private static final Duration LISTING_WAIT = Duration.ofSeconds(1);
 
     private final Self self;
     private final StoredLedger replica;
@@ -63,8 +62,9 @@ final class CatchUp {
         this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, 8);
         this.serving = new PeerJobs(self.host(), Host.Priority.URGENT, 2);
         this.following = new Fetcher<>(
-                self, Duration.ofNanos(Timing.RESEND_NS), links::ahead, height -> new FetchBlocks(height, true));
-        this.listings = new Fetcher<>(self, LISTING_WAIT, self::others, height -> new FetchBlocks(height, false));
+                self, Duration.ofNanos(Timer.LOG_RESEND.ns()), links::ahead, height -> new FetchBlocks(height, true));
+        this.listings = new Fetcher<>(
+                self, Timer.HISTORY_FETCH.duration(), self::others, height -> new FetchBlocks(height, false));
         findMissingListings();
     }
 

@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Snapshot;
@@ -34,12 +35,12 @@ final class Checkpoints {
     private final LogArchive archive;
     private final NavigableMap<Long, Ballot> waiting = new TreeMap<>();
     private final Set<Long> encoding = new HashSet<>();
-    private final Timing.Pace resend;
+    private final Timing.Period resend;
 
     Checkpoints(Self self, LogArchive archive) {
         this.self = self;
         this.archive = archive;
-        this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
+        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
     }
 
     /** Call it when the chain stands at a checkpoint. */

@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.host.DeferredStep;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Bar;
@@ -70,7 +71,7 @@ public final class ControlLog {
                 ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
                 : Optional.empty();
         adopt(List.of(), () -> {});
-        self.repeat(Timing.TICK, this::tick);
+        self.repeat(Timer.LOG_ROUND.duration(), this::tick);
     }
 
     public Ledger ledger() {

@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.core.message.LogMessage.Bar;
 import gavel.core.message.LogMessage.Status;
@@ -25,8 +26,6 @@ import java.util.stream.Stream;
  * depends on those between. Statuses pass only while two ends differ, so an idle log is silent.
  */
 final class Links {
-    /** Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but seldom. */
-    private static final long ACROSS_NS = Duration.ofSeconds(1).toNanos();
 
     private final Self self;
     private final StoredLedger replica;
@@ -35,8 +34,8 @@ final class Links {
     private final List<Peer> all;
     private final Map<Peer, Status> known = new HashMap<>();
     private final Set<Peer> unanswered = new HashSet<>();
-    private final Timing.Pace within;
-    private final Timing.Pace acrossPace;
+    private final Timing.Period within;
+    private final Timing.Period acrossPace;
     private Optional<Bar> bar = Optional.empty();
 
     Links(Self self, StoredLedger replica, Proofs proofs) {
@@ -52,8 +51,8 @@ final class Links {
                 .distinct()
                 .filter(peer -> !peer.equals(self.peer()))
                 .toList();
-        this.within = new Timing.Pace(self.host(), Timing.RESEND_NS);
-        this.acrossPace = new Timing.Pace(self.host(), ACROSS_NS);
+        this.within = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
+        this.acrossPace = new Timing.Period(self.host(), Timer.ACROSS_SHARDS.ns());
     }
 
     /** From now on this process votes, outside these rounds. */

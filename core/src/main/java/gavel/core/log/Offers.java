@@ -3,9 +3,9 @@ package gavel.core.log;
 import gavel.core.fetch.Fetcher;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -16,7 +16,6 @@ import java.util.function.Predicate;
  * its own copy.
  */
 final class Offers {
-    private static final Duration WAIT = Duration.ofMillis(200);
 
     /** More than the cuts and settlements of all unsettled auctions. */
     private static final int REMEMBERED = 1024;
@@ -30,7 +29,7 @@ final class Offers {
     /** @param waiting whether the pool has a verified command of this subject */
     Offers(Self self, Predicate<Digest> waiting) {
         this.waiting = waiting;
-        this.fetcher = new Fetcher<>(self, WAIT, List::of, LogMessage.FetchCommand::new);
+        this.fetcher = new Fetcher<>(self, Timer.COMMAND_FETCH.duration(), List::of, LogMessage.FetchCommand::new);
     }
 
     void onOffer(Peer from, Digest subject) {

@@ -1,34 +1,20 @@
 package gavel.core.log;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
-import java.time.Duration;
 
 /**
  * How long a leader is given. Around a close, and while a cut or a hold waits, the log is <i>hurried</i>: the time then
  * follows from the measured round trip, and leaders that do not answer are passed over.
  */
 final class Patience {
-    /** What a live leader gets to commit a waiting command, until a full rotation has failed. */
-    private static final long USUAL_NS = Duration.ofMillis(1500).toNanos();
-
-    /** What a new leader gives its live peers to tell it their locks. */
-    private static final long USUAL_GRACE_NS = Duration.ofMillis(200).toNanos();
 
     private static final int MAX_SHIFT = 6;
 
-    /** Just long enough to replace a silent leader by the close. Probes cost as many packets as ticks, in the rush. */
-    private static final long BEFORE_CLOSE_NS = Duration.ofMillis(300).toNanos();
-
-    private static final long AFTER_CLOSE_NS = Duration.ofMillis(500).toNanos();
-    private static final Duration HURRIED_TICK = Duration.ofMillis(10);
-
     /** A new leader takes one to hear the locks, one to fetch a command and one and a half to commit it. */
     private static final int ROUND_TRIPS = 4;
-
-    /** For the checking of signatures and a pause of the collector, which a round trip seldom includes. */
-    private static final long MARGIN_NS = Duration.ofMillis(80).toNanos();
 
     private final Self self;
     private final Ledger ledger;
@@ -59,7 +45,7 @@ final class Patience {
             hurried = true;
             probes.reset();
             probes.sendIfDue();
-            self.repeat(HURRIED_TICK, () -> {
+            self.repeat(Timer.HURRIED_ROUND.duration(), () -> {
                 hurried = isResultNear();
                 if (hurried) {
                     probes.sendIfDue();
@@ -105,18 +91,18 @@ final class Patience {
 
     /** How long a new leader waits for its peers' locks. Liars can make it take all of this. */
     long forLocksNs() {
-        long usualNs = USUAL_GRACE_NS << shift;
+        long usualNs = Timer.LOCKS_WAIT.ns() << shift;
         return hurried ? Math.min(usualNs, hurriedNs() / ROUND_TRIPS) : usualNs;
     }
 
     private long usualNs() {
-        return (USUAL_NS + Timing.transferNs(pool.largestBytes())) << shift;
+        return (Timer.LEADER_WAIT.ns() + Timing.transferNs(pool.largestBytes())) << shift;
     }
 
     /** Of so many leaders in a row one is honest. If none of them got a block through, the time was too short. */
     private long hurriedNs() {
         int doublings = Math.min(failedViews / self.cluster().overlap(), 2 * MAX_SHIFT);
-        return (MARGIN_NS + ROUND_TRIPS * Math.min(probes.roundTripNs(), usualNs())) << doublings;
+        return (Timer.HURRIED_MARGIN.ns() + ROUND_TRIPS * Math.min(probes.roundTripNs(), usualNs())) << doublings;
     }
 
     private boolean isResultNear() {
@@ -125,6 +111,7 @@ final class Patience {
                 || ledger.unsettled().stream()
                         .filter(auction -> auction.stage() == Stage.OPEN)
                         .mapToLong(auction -> auction.listing().closeNs() - nowNs)
-                        .anyMatch(leftNs -> leftNs < BEFORE_CLOSE_NS && leftNs > -AFTER_CLOSE_NS);
+                        .anyMatch(leftNs ->
+                                leftNs < Timer.HURRY_BEFORE_CLOSE.ns() && leftNs > -Timer.HURRY_AFTER_CLOSE.ns());
     }
 }

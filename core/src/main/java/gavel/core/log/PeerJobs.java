@@ -2,7 +2,7 @@ package gavel.core.log;
 
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
-import java.time.Duration;
+import gavel.core.host.Timer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +15,6 @@ import java.util.function.Supplier;
 
 /** Work that peers cause, with a limit for each so that none can fill the workers' queue. What is over it is dropped. */
 final class PeerJobs {
-    /** Long enough that false work takes a thousandth of a worker, and short enough for a peer that has been repaired. */
-    private static final long IGNORED_NS = Duration.ofSeconds(5).toNanos();
 
     /** What a validator's waiting jobs may hold before its next is dropped. So only one large message waits at a time. */
     private static final int MOST_BYTES = 4 << 20;
@@ -75,7 +73,7 @@ final class PeerJobs {
 
     boolean isIgnored(Peer peer) {
         Long sinceNs = caughtNs.get(peer);
-        return sinceNs != null && host.monotonicNs() - sinceNs < IGNORED_NS;
+        return sinceNs != null && host.monotonicNs() - sinceNs < Timer.FALSE_WORK.ns();
     }
 
     void release(Load load) {

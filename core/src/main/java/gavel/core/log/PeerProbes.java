@@ -1,8 +1,8 @@
 package gavel.core.log;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
@@ -11,13 +11,9 @@ import java.util.OptionalLong;
  * sooner than heartbeats do, and how long an honest leader needs for a block.
  */
 final class PeerProbes {
-    private static final long LEAST_PERIOD_NS = Duration.ofMillis(50).toNanos();
 
     /** A round of probes costs as much as a block's votes, so machines that are slow to answer get fewer. */
     private static final int ROUND_TRIPS_PER_PERIOD = 3;
-
-    /** More than a pause of the collector. */
-    private static final long LATE_NS = Duration.ofMillis(100).toNanos();
 
     private final Self self;
 
@@ -41,12 +37,13 @@ final class PeerProbes {
         Arrays.fill(roundTripsNs, 0);
         Arrays.fill(owedSinceNs, OptionalLong.empty());
         resetNs = nowNs();
-        probedNs = resetNs - LEAST_PERIOD_NS;
+        probedNs = resetNs - Timer.PROBE_PERIOD.ns();
     }
 
     /** Like a vote, a probe waits for the disk, so that a slow one here is not blamed on the leader. */
     void sendIfDue() {
-        long periodNs = Math.clamp(ROUND_TRIPS_PER_PERIOD * roundTripNs(), LEAST_PERIOD_NS, Timing.RESEND_NS);
+        long periodNs =
+                Math.clamp(ROUND_TRIPS_PER_PERIOD * roundTripNs(), Timer.PROBE_PERIOD.ns(), Timer.LOG_RESEND.ns());
         if (!syncing && nowNs() - probedNs >= periodNs) {
             syncing = true;
             probedNs = nowNs();
@@ -69,7 +66,7 @@ final class PeerProbes {
 
     /** Whether this validator is far slower than a quorum. The slower they all are, the less another leader would help. */
     boolean isLate(int validator) {
-        return delayNs(validator) >= LATE_NS + 2 * roundTripNs();
+        return delayNs(validator) >= Timer.PROBE_LATE.ns() + 2 * roundTripNs();
     }
 
     /** How long a quorum took to answer, or has so far left a probe unanswered. */

@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -78,7 +79,7 @@ final class Pool {
         }
 
         long waitNs() {
-            return Timing.RESEND_NS + Timing.transferNs(bytes);
+            return Timer.LOG_RESEND.ns() + Timing.transferNs(bytes);
         }
     }
 

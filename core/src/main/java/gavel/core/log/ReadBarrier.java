@@ -2,6 +2,7 @@ package gavel.core.log;
 
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.log.Lock;
@@ -24,19 +25,9 @@ import org.jspecify.annotations.Nullable;
  * for it: its own validator's or, while that is silent, another's.
  */
 final class ReadBarrier {
-    /** A question costs the first shard as many packets as a tick, so steady reads share one in each such time. */
-    private static final long PERIOD_NS = Duration.ofMillis(40).toNanos();
 
     /** So many questions need not wait for that, after a quiet spell. */
     private static final int BURST = 8;
-
-    /**
-     * With no quorum in reach, the read gets the ledger as it is here. It waits first, longer than a client waits before
-     * it asks others, so that the answers of validators that do reach a quorum come sooner.
-     */
-    private static final long WITHOUT_QUORUM_NS = Duration.ofSeconds(1).toNanos();
-
-    private static final long LONGEST_NS = Duration.ofSeconds(5).toNanos();
 
     /** A read keeps its request in memory, even once its sender has hung up. */
     static final int MAX_READERS = 16_384;
@@ -54,7 +45,7 @@ final class ReadBarrier {
     private final Self self;
     private final Ledger ledger;
     private final Proofs proofs;
-    private final Timing.Pace resend;
+    private final Timing.Period resend;
     private final List<Group> asked = new ArrayList<>();
     private @Nullable Group gathering;
     private long lastQuestion;
@@ -66,7 +57,7 @@ final class ReadBarrier {
         this.self = self;
         this.ledger = ledger;
         this.proofs = proofs;
-        this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
+        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
         this.nextQuestionNs = self.host().monotonicNs();
         this.standIn = self.validator();
     }
@@ -129,7 +120,7 @@ final class ReadBarrier {
             long waitedNs = self.host().monotonicNs() - group.askedNs;
             Freshness freshness = freshness(group, waitedNs);
             boolean mayRead = freshness != Freshness.BEHIND;
-            if ((mayRead || waitedNs >= LONGEST_NS) && asked.remove(group)) {
+            if ((mayRead || waitedNs >= Timer.READ_WAIT.ns()) && asked.remove(group)) {
                 readers -= group.readers.size();
                 group.readers.forEach(reader -> reader.accept(freshness));
                 if (mayRead) {
@@ -145,7 +136,7 @@ final class ReadBarrier {
         if (isReached(group)) {
             return group.withoutQuorum ? Freshness.WITHOUT_QUORUM : Freshness.CURRENT;
         }
-        return waitedNs >= WITHOUT_QUORUM_NS && !self.liveness().hasQuorum()
+        return waitedNs >= Timer.READ_WITHOUT_QUORUM.ns() && !self.liveness().hasQuorum()
                 ? Freshness.WITHOUT_QUORUM
                 : Freshness.BEHIND;
     }
@@ -170,8 +161,9 @@ final class ReadBarrier {
                 ask();
                 group.question = lastQuestion;
                 group.askedNs = self.host().monotonicNs();
-                nextQuestionNs =
-                        group.askedNs + Math.max(nextQuestionNs - group.askedNs, -BURST * PERIOD_NS) + PERIOD_NS;
+                nextQuestionNs = group.askedNs
+                        + Math.max(nextQuestionNs - group.askedNs, -BURST * Timer.READ_PERIOD.ns())
+                        + Timer.READ_PERIOD.ns();
                 asked.add(group);
             });
         }

@@ -4,10 +4,10 @@ import gavel.core.fetch.Fetcher;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Snapshot;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * though, that when no block has come for a while, any one peer's offer will do.
  */
 final class SnapshotJoin {
-    private static final Duration PAGE_WAIT = Duration.ofSeconds(1);
-    private static final long STRANDED_NS = Duration.ofSeconds(3).toNanos();
 
     private final Self self;
     private final StoredLedger replica;
@@ -39,7 +37,7 @@ final class SnapshotJoin {
         this.self = self;
         this.replica = replica;
         this.onInstalled = onInstalled;
-        this.fetcher = new Fetcher<>(self, PAGE_WAIT, self::others, question -> question);
+        this.fetcher = new Fetcher<>(self, Timer.HISTORY_FETCH.duration(), self::others, question -> question);
     }
 
     boolean downloading() {
@@ -91,7 +89,7 @@ final class SnapshotJoin {
             offeredAtHeight = replica.height();
             progressNs = nowNs;
         }
-        return nowNs - progressNs >= STRANDED_NS;
+        return nowNs - progressNs >= Timer.STRANDED.ns();
     }
 
     private void take(Peer from, CertifiedCheckpoint wanted, byte[] page) {

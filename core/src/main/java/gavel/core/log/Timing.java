@@ -1,14 +1,11 @@
 package gavel.core.log;
 
 import gavel.core.host.Host;
+import gavel.core.host.Timer;
 import java.time.Duration;
 
-/** How long the log waits. None of it bears on safety. */
+/** What the log needs beside its {@link Timer}s to time its waits. None of it bears on safety. */
 final class Timing {
-    static final Duration TICK = Duration.ofMillis(100);
-
-    /** Between repeats of a small message that may have been lost. */
-    static final long RESEND_NS = Duration.ofMillis(300).toNanos();
 
     /** A leader sends a block to every peer, so 4 MB/s of block is about 650 Mbit/s among 21. */
     private static final long NS_PER_BYTE = 250;
@@ -21,12 +18,12 @@ final class Timing {
     }
 
     /** Says yes at most once in each period. */
-    static final class Pace {
+    static final class Period {
         private final Host host;
         private final long periodNs;
         private long dueNs;
 
-        Pace(Host host, long periodNs) {
+        Period(Host host, long periodNs) {
             this.host = host;
             this.periodNs = periodNs;
             this.dueNs = host.monotonicNs();

@@ -1,6 +1,7 @@
 package gavel.core.log;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.log.ViewProof;
@@ -24,7 +25,7 @@ final class Views {
     private final Pool pool;
     private final Patience patience;
     private final NavigableMap<Integer, Wish> wishes = new TreeMap<>();
-    private final Timing.Pace resend;
+    private final Timing.Period resend;
     private long wished;
     private long enteredNs;
     private long unlockedNs;
@@ -35,7 +36,7 @@ final class Views {
         this.links = links;
         this.pool = pool;
         this.patience = patience;
-        this.resend = new Timing.Pace(self.host(), Timing.RESEND_NS);
+        this.resend = new Timing.Period(self.host(), Timer.LOG_RESEND.ns());
         this.enteredNs = self.host().monotonicNs();
         this.unlockedNs = enteredNs;
     }

@@ -1,6 +1,6 @@
 package gavel.core.opening;
 
-import java.time.Duration;
+import gavel.core.host.Timer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +16,6 @@ import java.util.function.IntPredicate;
  * that is silent, caught lying, or slow beside the rest. A late answer still counts, so a wrong guess loses only work.
  */
 final class AnswerCollector {
-    private static final long MAX_RETRY_NS = Duration.ofSeconds(2).toNanos();
 
     private static final long NEVER = Long.MAX_VALUE / 4;
 
@@ -74,7 +73,7 @@ final class AnswerCollector {
         noteOverdue(awaited, nowNs);
         IntPredicate queued = validator -> parts.peers().isQueued(validator, nowNs - beganNs);
         if (nowNs >= retryNs) {
-            retryNs = nowNs + Math.min(nowNs - beganNs, MAX_RETRY_NS);
+            retryNs = nowNs + Math.min(nowNs - beganNs, Timer.LONGEST_RETRY.ns());
             awaited.stream().filter(validator -> !queued.test(validator)).forEach(question.ask()::accept);
         }
         askSpares(answers, awaited, open, queued, nowNs);

@@ -3,6 +3,7 @@ package gavel.core.opening;
 import gavel.core.fetch.Fetcher;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.Invite;
 import gavel.core.message.OpeningMessage.Propose;
@@ -27,7 +28,6 @@ import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Openable;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +38,6 @@ import java.util.function.IntFunction;
 /** Verifies and stores each chunk's combination, fetches those that did not arrive, and hands them on. */
 final class CombinationStore {
     private static final int MAX_WANTED = 64;
-    private static final Duration FETCH_WAIT = Duration.ofMillis(250);
 
     private final Parts parts;
     private final Self self;
@@ -56,7 +55,7 @@ final class CombinationStore {
         this.review = review;
         this.fetcher = new Fetcher<>(
                 self,
-                FETCH_WAIT,
+                Timer.COMBINATION_FETCH.duration(),
                 () -> self.others().stream()
                         .filter(peer -> !parts.peers().isLiar(peer.validator()))
                         .toList(),

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
@@ -9,7 +10,6 @@ import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Opened;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,9 +19,6 @@ import java.util.Optional;
  */
 final class LaneEnds {
     private record Task(ChunkId chunk) {}
-
-    /** A busy lane fills a chunk sooner than this, and a whole chunk costs less than its pieces. */
-    private static final long LEFT_NS = Duration.ofSeconds(1).toNanos();
 
     private final Parts parts;
     private final FirmLanes lanes;
@@ -33,7 +30,7 @@ final class LaneEnds {
 
     /** For the last seconds of bidding. With many shards, most of what is left at the close would be in quiet lanes' ends. */
     void workAhead() {
-        long oldNs = parts.self().host().wallNs() - LEFT_NS;
+        long oldNs = parts.self().host().wallNs() - Timer.LANE_END.ns();
         for (ChunkId id : parts.chunks().unfinished()) {
             List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
             int from = unshared(id);

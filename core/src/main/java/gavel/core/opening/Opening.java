@@ -4,6 +4,7 @@ import gavel.core.host.Host.Priority;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.OpeningMessage.Ask;
@@ -47,12 +48,6 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class Opening {
-    private static final Duration TICK = Duration.ofMillis(20);
-    /** A chunk that is found so long after its last bid most likely has a combination elsewhere. */
-    private static final Duration COMBINED_AFTER = Duration.ofSeconds(2);
-
-    /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
-    private static final long LAST_NS = Duration.ofSeconds(5).toNanos();
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
     private record Conditions(
@@ -148,15 +143,15 @@ public final class Opening {
         }
         parts.turns().refresh();
         boolean yields = !parts.turns().closed()
-                && self.host().wallNs() >= auction.listing().closeNs() - LAST_NS;
+                && self.host().wallNs() >= auction.listing().closeNs() - Timer.LAST_SECONDS.ns();
         parts.jobs()
                 .limit(
                         !yields
                                 ? Integer.MAX_VALUE
-                                : self.isStrained() ? 0 : self.host().spareWorkers());
+                                : self.strain().isHigh() ? 0 : self.host().spareWorkers());
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
-        long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - COMBINED_AFTER.toNanos();
+        long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - Timer.COMBINED_AFTER.ns();
         found.forEach(state -> combinations.load(state, longAgoNs));
         found.forEach(this::review);
         unblinder.start(found);
@@ -320,7 +315,7 @@ public final class Opening {
         }
         if (!ticking && isWaiting()) {
             ticking = true;
-            self.repeat(TICK, this::tick);
+            self.repeat(Timer.OPENING_ROUND.duration(), this::tick);
         }
     }
 

@@ -1,7 +1,7 @@
 package gavel.core.opening;
 
 import gavel.core.host.Self;
-import java.time.Duration;
+import gavel.core.host.Timer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -12,13 +12,6 @@ import java.util.List;
  * more, and what it leaves undone is taken over as if it had said nothing.
  */
 final class PeerHealth {
-    /** A queue this short keeps the workers fed, and is no backlog. */
-    private static final long SHORT_NS = Duration.ofMillis(150).toNanos();
-
-    /** So much more than the others' is worth moving work that has been given out. */
-    private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
-
-    private static final long SLOW_FOR_NS = Duration.ofSeconds(4).toNanos();
 
     private final Self self;
 
@@ -55,7 +48,7 @@ final class PeerHealth {
         Arrays.sort(sortedNs);
         overloaded = 0;
         for (int validator = 1; validator < backlogNs.length; validator++) {
-            overloaded |= excessNs(validator) > OVERLOAD_NS ? 1L << validator : 0;
+            overloaded |= excessNs(validator) > Timer.OVERLOAD.ns() ? 1L << validator : 0;
         }
     }
 
@@ -66,7 +59,7 @@ final class PeerHealth {
 
     /** For a while it is asked only when there are too few others. */
     void wasSlow(int validator) {
-        slowUntilNs[validator] = self.host().monotonicNs() + SLOW_FOR_NS;
+        slowUntilNs[validator] = self.host().monotonicNs() + Timer.SLOW_FOR.ns();
     }
 
     boolean isLiar(int validator) {
@@ -103,7 +96,7 @@ final class PeerHealth {
 
     /** Whether this validator's queue is enough to account for a wait of this length. */
     boolean isQueued(int validator, long waitNs) {
-        return backlogNs[validator] > Math.max(SHORT_NS, waitNs / 2);
+        return backlogNs[validator] > Math.max(Timer.SHORT_QUEUE.ns(), waitNs / 2);
     }
 
     /**
@@ -112,7 +105,7 @@ final class PeerHealth {
      */
     long quorumBacklogNs() {
         long quorumNs = rankedNs(Math.min(self.cluster().quorum(), sortedNs.length) - 1);
-        return quorumNs > SHORT_NS ? quorumNs : 0;
+        return quorumNs > Timer.SHORT_QUEUE.ns() ? quorumNs : 0;
     }
 
     /** The same, but no more than so many claim that one of them is honest, whoever is up. */
@@ -134,7 +127,7 @@ final class PeerHealth {
     /** Zero unless the validator is well behind most. */
     private long excessNs(int validator) {
         long medianNs = rankedNs(Math.floorDiv(sortedNs.length - 1, 2));
-        return Math.max(0, backlogNs[validator] - medianNs - medianNs / 2 - SHORT_NS);
+        return Math.max(0, backlogNs[validator] - medianNs - medianNs / 2 - Timer.SHORT_QUEUE.ns());
     }
 
     private long rankedNs(int rank) {

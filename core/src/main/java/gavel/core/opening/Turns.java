@@ -1,13 +1,13 @@
 package gavel.core.opening;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Domain;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,20 +22,12 @@ import java.util.stream.IntStream;
  */
 final class Turns {
     private static final Domain ORDER = new Domain("opener-order");
-    private static final long TURN_NS = Duration.ofMillis(250).toNanos();
-
-    /** The turn before the cut, when nobody is waiting. */
-    private static final long EARLY_TURN_NS = Duration.ofSeconds(2).toNanos();
-
-    private static final long MAX_TURN_NS = Duration.ofSeconds(5).toNanos();
 
     /** A chunk takes so many jobs, one after another. */
     private static final int JOBS_IN_A_TURN = 5;
 
     /** A backlog shows only the chunks that openers have started, and each of those queues several times. */
     private static final int PAUSE_IN_BACKLOGS = 8;
-
-    private static final long MAX_PAUSE_NS = Duration.ofSeconds(12).toNanos();
 
     /** When this validator is behind, the others most likely are too, and doing their work again only adds to it. */
     private static final int BUSY_FACTOR = 3;
@@ -114,18 +106,18 @@ final class Turns {
 
     /** How much of a wait counts. While all have a backlog, doing work twice is no help. */
     long waitedNs(long beganNs) {
-        long longestPauseNs = Math.min(PAUSE_IN_BACKLOGS * longestBacklogNs, MAX_PAUSE_NS);
+        long longestPauseNs = Math.min(PAUSE_IN_BACKLOGS * longestBacklogNs, Timer.LONGEST_TURN_PAUSE.ns());
         return self.host().monotonicNs() - Math.clamp(backloggedNs, beganNs, beganNs + longestPauseNs);
     }
 
     /** How long an opener has for a chunk, or a member for an answer. */
     long turnNs() {
-        return Math.clamp(JOBS_IN_A_TURN * jobs.longJobNs(), retryNs(), MAX_TURN_NS);
+        return Math.clamp(JOBS_IN_A_TURN * jobs.longJobNs(), retryNs(), Timer.LONGEST_TURN.ns());
     }
 
     /** How long to wait for an answer before asking again, which costs next to nothing. */
     long retryNs() {
-        return hurried() ? TURN_NS : EARLY_TURN_NS;
+        return hurried() ? Timer.TURN.ns() : Timer.EARLY_TURN.ns();
     }
 
     /** What to multiply a wait by before doing or asking for any work twice. */

@@ -1,6 +1,7 @@
 package gavel.core.opening;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Unsealed;
@@ -21,7 +22,6 @@ import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,8 +35,6 @@ import java.util.function.Consumer;
  * for the rest. It needs nobody: whatever does not come, it computes itself.
  */
 final class Unblinder {
-    /** Computing keys takes no round trip, so a turn at it is short. */
-    private static final long TURN_NS = Duration.ofMillis(100).toNanos();
 
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
@@ -109,8 +107,8 @@ final class Unblinder {
         }
         Turns turns = parts.turns();
         parts.chunks().locked().stream()
-                .filter(state -> turns.isDue(state, TURN_NS)
-                        || (turns.place(state) == 1 && parts.nowNs() - turns.readyNs(state) >= TURN_NS))
+                .filter(state -> turns.isDue(state, Timer.KEYS_TURN.ns())
+                        || (turns.place(state) == 1 && parts.nowNs() - turns.readyNs(state) >= Timer.KEYS_TURN.ns()))
                 .sorted(Comparator.comparingInt(turns::place).reversed())
                 .forEachOrdered(state -> parts.jobs().addOptional(state.id, () -> unblind(state)));
     }

@@ -2,6 +2,7 @@ package gavel.core.opening;
 
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;
@@ -13,7 +14,6 @@ import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Endorsement;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,9 +31,6 @@ import java.util.Optional;
 final class Witnesses {
     /** With this many from each peer, a witness has work for longer than a round trip. */
     private static final int MAX_UNANSWERED = 4;
-
-    /** By then anyone who lacks the amounts has computed them. */
-    private static final long GIVE_UP_NS = Duration.ofSeconds(10).toNanos();
 
     /** The signatures being gathered for keys that were computed here. Each long has a bit for each validator. */
     private final class Hearing {
@@ -103,7 +100,7 @@ final class Witnesses {
     void tick() {
         long nowNs = parts.nowNs();
         long turnNs = parts.turns().turnNs() * parts.turns().busyFactor();
-        unfinished.values().removeIf(hearing -> nowNs - hearing.beganNs > GIVE_UP_NS);
+        unfinished.values().removeIf(hearing -> nowNs - hearing.beganNs > Timer.WITNESS_WAIT.ns());
         for (Hearing hearing : hearings.values()) {
             for (long left = hearing.awaited; left != 0; left &= left - 1) {
                 int witness = Long.numberOfTrailingZeros(left);

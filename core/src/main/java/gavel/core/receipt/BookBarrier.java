@@ -1,13 +1,13 @@
 package gavel.core.receipt;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.lane.Held;
 import gavel.core.lane.Lane;
 import gavel.core.lane.Replica;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.close.Cut;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +24,10 @@ import org.jspecify.annotations.Nullable;
  * merely left out of that quorum.
  */
 public final class BookBarrier {
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
-    /** A question costs the shard as many packets as a tick, so steady judgements share one in each such time. */
-    private static final long PERIOD_NS = Duration.ofMillis(100).toNanos();
+    private static final int LOOKS_PER_REPEAT = Timer.BOOK_ASK_AGAIN.inStepsOf(Timer.LOOKUP_LOOK);
 
-    private static final int LOOKS_PER_REPEAT = 15;
-
-    /** Long enough for {@code StalledBatches} to find the last batches of an owner that has died. */
-    private static final int MOST_LOOKS = 150;
+    private static final int MOST_LOOKS = Timer.BOOK_WAIT.inStepsOf(Timer.LOOKUP_LOOK);
 
     /** The judgements that came before one question was asked. */
     private static final class Group {
@@ -70,7 +65,7 @@ public final class BookBarrier {
         if (!looking) {
             looking = true;
             askNext();
-            self.repeat(BETWEEN_LOOKS, this::look);
+            self.repeat(Timer.LOOKUP_LOOK.duration(), this::look);
         }
     }
 
@@ -131,7 +126,7 @@ public final class BookBarrier {
                 self.broadcast(new LaneMessage.AskTips(replica.auction(), group.question));
             }
         }
-        boolean rested = self.host().monotonicNs() - askedNs >= PERIOD_NS;
+        boolean rested = self.host().monotonicNs() - askedNs >= Timer.BOOK_PERIOD.ns();
         if (asked == null && rested && !gathering.isEmpty()) {
             askNext();
         }

@@ -1,5 +1,6 @@
 package gavel.core.receipt;
 
+import gavel.core.host.Timer;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.lane.CertifiedHeader;
@@ -13,10 +14,8 @@ import java.util.function.Consumer;
 /** A client's question about several entries, which is answered when each of them has been. */
 public final class ClientRequest {
     private static final Answers.Answer PENDING = new Answers.Pending();
-    private static final int RETRY_AFTER_MS = 100;
 
-    /** Most requests are answered by the first. A client 20 ms away has each before it would send copies. */
-    private static final int[] NOTICES_AT_MS = {80, 130};
+    private static final int[] NOTICES_AT_MS = {Timer.FIRST_NOTICE.ms(), Timer.SECOND_NOTICE.ms()};
 
     /** One entry's place in a request. It is answered exactly once. */
     public record Seat(ClientRequest request, int index) {
@@ -52,7 +51,7 @@ public final class ClientRequest {
     }
 
     public static Answers.Answer refusal(Reason reason) {
-        return new Answers.Refused(reason, reason.isAboutValidator() ? RETRY_AFTER_MS : 0);
+        return new Answers.Refused(reason, reason.isAboutValidator() ? Timer.RETRY_HINT.ms() : 0);
     }
 
     public ClientRequest noticing(long nowNs, Sender sender) {

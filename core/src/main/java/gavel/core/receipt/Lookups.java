@@ -1,6 +1,7 @@
 package gavel.core.receipt;
 
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Replica;
@@ -20,10 +21,6 @@ import java.util.function.Consumer;
  * caught up, since a receipt is given before the other processes have filed its batch.
  */
 public final class Lookups {
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
-
-    /** How long an entry that can go in no batch any more waits for word of a copy in the cut. */
-    private static final Duration FOR_THE_CUT = Duration.ofSeconds(8);
 
     /** Past this, or its part of the {@link WaitingRoom}, a question is answered at once. */
     static final int HELD_IN_ALL = 1 << 20;
@@ -102,7 +99,7 @@ public final class Lookups {
         // Until the seal, which is at most a moment away, a request has less time.
         long leftNs = receipts.hasEnded()
                 ? receipts.leftNs(seat.request(), self.host().monotonicNs())
-                : FOR_THE_CUT.toNanos();
+                : Timer.CUT_WAIT.ns();
         ask(slot, seat, Duration.ofNanos(Math.max(1, leftNs)), absent -> absent.refuse(Reason.CLOSED));
     }
 
@@ -117,7 +114,7 @@ public final class Lookups {
         held.add(question);
         if (!looking) {
             looking = true;
-            self.repeat(BETWEEN_LOOKS, this::look);
+            self.repeat(Timer.LOOKUP_LOOK.duration(), this::look);
         }
     }
 
@@ -148,7 +145,7 @@ public final class Lookups {
     }
 
     private Optional<LeafIndex.Location> certified(SlotIndex.Location at) {
-        long longAgoNs = self.host().monotonicNs() - FOR_THE_CUT.toNanos();
+        long longAgoNs = self.host().monotonicNs() - Timer.CUT_WAIT.ns();
         return replica.lane(at.lane())
                 .certified(at.batch())
                 .map(batch -> new LeafIndex.Location(batch, at.index(), longAgoNs));

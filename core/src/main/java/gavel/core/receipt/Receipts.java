@@ -2,12 +2,11 @@ package gavel.core.receipt;
 
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
-import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.core.lane.Held;
 import gavel.core.lane.Lane;
 import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Replica;
-import gavel.core.lane.RunningMedian;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.BatchId;
@@ -17,7 +16,6 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.quorum.Ballot;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.MerkleTree;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The clients that wait for a receipt, by batch, in any lane. Everyone's acks come to everyone, and are verified only
- * for a batch that is waited on. For an older batch they are asked for again, so none is stored.
+ * for a batch that is waited on. For an older batch they are asked for again, so none is stored. How long to wait is
+ * up to the {@link Pace}.
  */
 public final class Receipts {
     /** Why a wait has ended with no receipt. */
@@ -95,23 +94,7 @@ public final class Receipts {
         }
     }
 
-    /** @param wasAlone whether no earlier batch still awaited its receipts */
-    private record Own(MerkleTree tree, Runnable onReceipt, boolean wasAlone) {}
-
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
-
-    /** Taken for the usual wait until this process's own lane has shown one. */
-    private static final long FIRST_GUESS_NS = Duration.ofMillis(80).toNanos();
-
-    /** A look that comes this late shows that the process itself has stood still. */
-    private static final long PAUSE_NS = Duration.ofMillis(100).toNanos();
-
-    private static final long STALLED_NS = Duration.ofMillis(600).toNanos();
-    private static final long STALLED_IF_SLOW_NS = Duration.ofSeconds(1).toNanos();
-    private static final long HOPELESS_NS = Duration.ofSeconds(5).toNanos();
-
-    /** How long the last batches' clients wait for the cut, and for the acks that follow it. */
-    private static final long CUT_GRACE_NS = Duration.ofSeconds(8).toNanos();
+    private record Own(MerkleTree tree, Runnable onReceipt, Pace.Flight flight) {}
 
     private static final int MOST_BATCHES = 8192;
 
@@ -126,6 +109,7 @@ public final class Receipts {
 
     private final Self self;
     private final Replica replica;
+    private final Pace pace;
     private final long closeNs;
     private final Consumer<Held> beforeAsking;
     private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
@@ -135,31 +119,22 @@ public final class Receipts {
     private final OldQuestions oldQuestions = new OldQuestions();
     private final RecentAcks recent = new RecentAcks();
     private final Deque<Wait> ownWaits = new ArrayDeque<>();
-    private final RunningMedian ownWaitNs = new RunningMedian();
-    private long ownReceiptNs;
-    private long ownTookNs;
-    private long aloneTookNs;
-    private long syncNs;
     private OptionalLong endedNs = OptionalLong.empty();
-    private boolean looking;
-    private long lookedNs;
-    private long resumedNs;
 
-    public Receipts(Self self, Replica replica, long closeNs, Consumer<Held> beforeAsking) {
+    public Receipts(Self self, Replica replica, Pace pace, long closeNs, Consumer<Held> beforeAsking) {
         this.self = self;
         this.replica = replica;
+        this.pace = pace;
         this.closeNs = closeNs;
         this.beforeAsking = beforeAsking;
         this.counter = new AckCounter(self.host());
-        this.ownReceiptNs = self.host().monotonicNs();
-        this.resumedNs = ownReceiptNs - PAUSE_NS;
     }
 
     /** Starts the wait for a batch that this process has just proposed. */
     public void expect(Held batch, MerkleTree tree, Runnable onReceipt) {
         Wait wait = open(batch, self.host().monotonicNs());
-        wait.own = new Own(tree, onReceipt, ownWaits.stream().noneMatch(this::isOpen));
-        wait.askAtNs = wait.sinceNs + 3 * usualNs();
+        wait.own = new Own(tree, onReceipt, pace.onProposed(batch, wait.sinceNs));
+        wait.askAtNs = wait.sinceNs + 3 * pace.usualNs();
         ownWaits.addLast(wait);
     }
 
@@ -183,7 +158,7 @@ public final class Receipts {
         }
         Wait wait = waits.get(placeOf(batch));
         boolean isNew = wait == null;
-        boolean isOld = self.host().monotonicNs() - entry.arrivedNs() >= HOPELESS_NS;
+        boolean isOld = self.host().monotonicNs() - entry.arrivedNs() >= Timer.RECEIPT_WAIT.ns();
         if (wait == null) {
             OldQuestions.Place place = isOld ? oldQuestions.enter(seat.request().connection()) : null;
             if (isOld ? place != null : waits.size() - oldQuestions.count() < MOST_BATCHES) {
@@ -221,63 +196,10 @@ public final class Receipts {
         }
     }
 
-    /** How long the oldest batch of this process's own lane has been without its receipts, or 0. */
-    long ownAgeNs() {
-        while (!ownWaits.isEmpty() && !isOpen(ownWaits.getFirst())) {
-            ownWaits.removeFirst();
-        }
-        return ownWaits.isEmpty() ? 0 : self.host().monotonicNs() - ownWaits.getFirst().sinceNs;
-    }
-
-    /**
-     * Whether this process's own lane has waited too long for its oldest receipt. One that is always slow may wait
-     * longer, since that is most often the network's pace, and its clients would fare no better elsewhere. But on full
-     * machines all that it takes makes the wait longer, until every entry has been copied into other lanes. So it may not
-     * with over a batch out, and past a second only while this process keeps up and a batch alone was slow too.
-     */
-    public boolean isStalled() {
-        long ageNs = ownAgeNs();
-        long nowNs = self.host().monotonicNs();
-        boolean keepsUp = nowNs - lookedNs < PAUSE_NS && nowNs - resumedNs > ageNs;
-        long longestNs = Math.max(STALLED_IF_SLOW_NS, keepsUp ? 2 * aloneTookNs : 0);
-        return ageNs >= Math.clamp(2 * ownWaitNs.value(), STALLED_NS, longestNs)
-                || (ageNs >= STALLED_NS && ownEntriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
-    }
-
-    private int ownEntriesOut() {
-        return ownWaits.stream()
-                .filter(this::isOpen)
-                .mapToInt(wait -> wait.batch.header().count())
-                .sum();
-    }
-
-    /** Until there has been a receipt, this process's own disk is the only guide to how long its peers must be silent. */
-    public void syncTook(long ns) {
-        syncNs = ns;
-    }
-
-    /** Whether those that this process has not heard for a while, with a batch out, could be a quorum without it. */
-    public boolean isCutOff() {
-        long nowNs = self.host().monotonicNs();
-        // What its peers said while it stood still has yet to be read.
-        if (looking && (nowNs - lookedNs >= PAUSE_NS || nowNs - resumedNs < PAUSE_NS / 2)) {
-            return false;
-        }
-        long ageNs = ownAgeNs();
-        // A certificate shows that a quorum did answer, and in a quiet auction it may then be silent until a heartbeat.
-        boolean answered = ageNs > 0 && isCertified(ownWaits.getFirst().batch);
-        long silenceNs =
-                (answered ? 4 : 2) * Math.max(usualNs(), FIRST_GUESS_NS + (ownWaitNs.isEmpty() ? 2 * syncNs : 0));
-        return !self.liveness().hasQuorum()
-                || (ageNs >= silenceNs
-                        && self.cluster().size() - self.liveness().heardWithin(silenceNs)
-                                >= self.cluster().quorum());
-    }
-
     /** Bidding is over here. What has left this process may still get its receipts, unless it was cancelled. */
     public void end(boolean cancelled) {
         long nowNs = self.host().monotonicNs();
-        endedNs = OptionalLong.of(cancelled ? nowNs - CUT_GRACE_NS : endedNs.orElse(nowNs));
+        endedNs = OptionalLong.of(cancelled ? nowNs - Timer.CUT_WAIT.ns() : endedNs.orElse(nowNs));
     }
 
     boolean hasEnded() {
@@ -287,27 +209,27 @@ public final class Receipts {
     /** How much longer a request with entries may be held. They may go from one wait to another, and all of those count. */
     long leftNs(ClientRequest request, long nowNs) {
         long heldNs = request.entriesHeldNs(nowNs);
-        return endedNs.isEmpty() ? HOPELESS_NS - heldNs : CUT_GRACE_NS - Math.min(heldNs, nowNs - endedNs.getAsLong());
+        return endedNs.isEmpty()
+                ? Timer.RECEIPT_WAIT.ns() - heldNs
+                : Timer.CUT_WAIT.ns() - Math.min(heldNs, nowNs - endedNs.getAsLong());
     }
 
     /** The cut is in the log, so acks can be had again. */
     public void cut() {
         for (Wait wait : waits.values()) {
             wait.asks = 0;
-            wait.askAtNs = self.host().monotonicNs() + usualNs() / 2;
+            wait.askAtNs = self.host().monotonicNs() + pace.usualNs() / 2;
         }
     }
 
     private Wait open(Held batch, long arrivedNs) {
         Wait wait = new Wait(batch, self.host().monotonicNs());
         wait.arrivedNs = arrivedNs;
-        wait.askAtNs = arrivedNs + usualNs() * 3 / 2;
+        wait.askAtNs = arrivedNs + pace.usualNs() * 3 / 2;
         waits.put(placeOf(batch), wait);
         waitsByOwner.merge(batch.lane().owner(), 1, Integer::sum);
-        if (!looking) {
-            looking = true;
-            lookedNs = wait.sinceNs;
-            self.repeat(BETWEEN_LOOKS, this::look);
+        if (pace.startLooking(wait.sinceNs)) {
+            self.repeat(Timer.RECEIPT_LOOK.duration(), this::look);
         }
         return wait;
     }
@@ -315,6 +237,10 @@ public final class Receipts {
     private void close(Wait wait) {
         if (waits.remove(placeOf(wait.batch), wait)) {
             leaveOldQuestions(wait);
+            if (wait.own != null) {
+                ownWaits.remove(wait);
+                pace.onWaitEnded(wait.own.flight());
+            }
             waitsByOwner.computeIfPresent(wait.batch.lane().owner(), (_, count) -> count > 1 ? count - 1 : null);
         }
     }
@@ -348,7 +274,7 @@ public final class Receipts {
             wait.ballots.put(stampNs, ballot);
         }
         // A quorum has acked, but not one stamp. The usual wait is no guide here, since an outage leaves it long.
-        long soonNs = self.host().monotonicNs() + FIRST_GUESS_NS / 2;
+        long soonNs = self.host().monotonicNs() + Timer.FIRST_GUESS.ns() / 2;
         if (wait.asks == 0
                 && wait.ballots.size() > 1
                 && wait.acksTaken.size() >= self.cluster().quorum()
@@ -379,14 +305,11 @@ public final class Receipts {
             self.host().mark(Mark.RECEIPTS_FROM_THE_CUT);
         }
         if (own != null) {
-            ownReceiptNs = self.host().monotonicNs();
-            ownTookNs = ownReceiptNs - wait.sinceNs;
-            ownWaitNs.add(ownTookNs);
-            aloneTookNs = own.wasAlone() ? ownTookNs : aloneTookNs;
+            pace.onReceipts(own.flight());
             own.onReceipt().run();
             // An earlier batch that is overtaken is not waiting on a slow cluster. Its acks may be split between
             // stamps.
-            long soonNs = self.host().monotonicNs() + usualNs() / 2;
+            long soonNs = self.host().monotonicNs() + pace.usualNs() / 2;
             ownWaits.stream()
                     .takeWhile(earlier -> earlier.batch.number() < wait.batch.number())
                     .filter(earlier -> earlier.askAtNs - soonNs > 0 && earlier.asks == 0)
@@ -396,21 +319,19 @@ public final class Receipts {
 
     private boolean look() {
         long nowNs = self.host().monotonicNs();
-        resumedNs = nowNs - lookedNs >= PAUSE_NS ? nowNs : resumedNs;
-        lookedNs = nowNs;
-        boolean cutOff = isCutOff();
-        // A stall of the whole cluster lengthens this too, so that copies do not feed it.
-        long patienceNs = Math.max(usualNs(), ownAgeNs()) * 3 / 2;
+        pace.beginLook(nowNs);
+        boolean cutOff = pace.isCutOff();
+        long patienceNs = pace.patienceNs();
         // Peers whose clocks differ may ack different stamps and fall silent. They are asked before that looks like a
         // cut-off.
-        boolean quiet = self.liveness().heardWithin(usualNs()) < self.cluster().quorum();
+        boolean quiet = pace.isQuiet();
         List<LaneMessage.Height> unacked = new ArrayList<>();
         for (Wait wait : List.copyOf(waits.values())) {
             if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
                 continue;
             }
             // An owner that has stopped will neither send its batch to those that lack it, nor record its stamp.
-            boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), FIRST_GUESS_NS);
+            boolean orphaned = !self.liveness().heardWithin(wait.batch.lane().owner(), Timer.FIRST_GUESS.ns());
             Optional<Miss> miss = miss(wait, nowNs, orphaned ? 0 : patienceNs, cutOff);
             List<Waiter> leaving = miss.map(why -> wait.dismiss(waiter -> waiter.leavesAt(why)))
                     .orElse(List.of());
@@ -421,7 +342,7 @@ public final class Receipts {
             } else if ((nowNs - wait.askAtNs >= 0 || (quiet && wait.asks == 0))
                     && isWorthAsking(wait, nowNs - patienceNs)
                     && (wait.old == null || wait.old.takeTurn())) {
-                wait.askAtNs = nowNs + (usualNs() << Math.min(wait.asks++, 3));
+                wait.askAtNs = nowNs + (pace.usualNs() << Math.min(wait.asks++, 3));
                 wait.acksTaken.clear();
                 unacked.add(placeOf(wait.batch));
                 if (wait.own == null) {
@@ -435,13 +356,7 @@ public final class Receipts {
         if (!unacked.isEmpty()) {
             self.broadcast(new LaneMessage.AskAcks(replica.auction(), unacked));
         }
-        long oldestNs = endedNs.isEmpty() ? ownAgeNs() : 0;
-        self.unackedFor(oldestNs);
-        // A lane that has turned clients away is soon empty, and no quicker for that.
-        long latestNs = endedNs.isEmpty() && nowNs - ownReceiptNs < Math.min(ownTookNs, STALLED_NS) ? ownTookNs : 0;
-        self.receiptsTake(Math.max(oldestNs, latestNs));
-        looking = !waits.isEmpty() || latestNs > 0;
-        return looking;
+        return pace.endLook(nowNs, endedNs.isEmpty(), !waits.isEmpty());
     }
 
     private Optional<Miss> miss(Wait wait, long nowNs, long patienceNs, boolean cutOff) {
@@ -453,10 +368,10 @@ public final class Receipts {
         }
         if (endedNs.isPresent()) {
             long sinceNs = replica.isCut() ? Math.max(endedNs.getAsLong(), wait.sinceNs) : endedNs.getAsLong();
-            return nowNs - sinceNs >= CUT_GRACE_NS ? Optional.of(Miss.STALLED) : Optional.empty();
+            return nowNs - sinceNs >= Timer.CUT_WAIT.ns() ? Optional.of(Miss.STALLED) : Optional.empty();
         }
         // A lane that is merely slow keeps its clients: sent away, they would wait on the same batch elsewhere.
-        if (cutOff || nowNs - wait.sinceNs >= HOPELESS_NS) {
+        if (cutOff || nowNs - wait.sinceNs >= Timer.RECEIPT_WAIT.ns()) {
             return Optional.of(Miss.STALLED);
         }
         // Near the close there is no time for both a wait and a batch, and only a certified batch is sure to be in.
@@ -474,12 +389,6 @@ public final class Receipts {
 
     private boolean isCertified(Held batch) {
         return replica.lane(batch.lane()).isCertified(batch.id());
-    }
-
-    public long usualNs() {
-        return ownWaitNs.isEmpty()
-                ? FIRST_GUESS_NS
-                : Math.clamp(ownWaitNs.value(), FIRST_GUESS_NS / 2, HOPELESS_NS / 8);
     }
 
     private boolean isOpen(Wait wait) {

@@ -4,6 +4,7 @@ import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.core.message.Boot;
 import gavel.core.message.Memory;
 import gavel.core.message.RecoveryMessage;
@@ -11,7 +12,6 @@ import gavel.core.message.RecoveryMessage.Ask;
 import gavel.core.message.RecoveryMessage.Part;
 import gavel.core.message.RecoveryMessage.Tell;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +41,6 @@ public final class Recovery {
 
     /** Present if the administrator has said that this disk is new, which a lost disk may be said to be too. */
     private static final Table<Boolean> SAID_NEW = new Table<>("said-new", Boolean.class);
-
-    private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
     private final Self self;
     private final BootTable boots;
@@ -89,7 +87,7 @@ public final class Recovery {
 
     public void start() {
         ask();
-        self.repeat(ASK_AGAIN, () -> {
+        self.repeat(Timer.RECOVERY_ASK_AGAIN.duration(), () -> {
             ask();
             return !self.active();
         });

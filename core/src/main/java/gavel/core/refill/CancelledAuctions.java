@@ -4,6 +4,7 @@ import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.ControlLog;
 import gavel.core.message.HoldingsMessage.LastTips;
@@ -13,7 +14,6 @@ import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -42,13 +42,6 @@ public final class CancelledAuctions {
 
     /** Those of them that have been copied from every peer. */
     private static final Table<Boolean> GATHERED = new Table<>("cancelled-gathered", Boolean.class);
-
-    private static final long ASK_AGAIN_NS = Duration.ofSeconds(1).toNanos();
-    private static final long ASK_AGAIN_ONCE_READY_NS = Duration.ofSeconds(10).toNanos();
-    private static final long FETCH_AGAIN_NS = Duration.ofMinutes(10).toNanos();
-
-    /** How long the other peers have, once q-1 have answered and it is not enough. */
-    private static final long PATIENCE_NS = Duration.ofSeconds(30).toNanos();
 
     private final class Work {
         final Digest auction;
@@ -233,7 +226,7 @@ public final class CancelledAuctions {
             work.queued = false;
             work.hopefulNs = nowNs;
         }
-        boolean outOfPatience = nowNs - work.hopefulNs > PATIENCE_NS;
+        boolean outOfPatience = nowNs - work.hopefulNs > Timer.CANCELLED_WAIT.ns();
         if (copy.isFetching()) {
             if (copy.endIfWhole()) {
                 copied++;
@@ -242,7 +235,7 @@ public final class CancelledAuctions {
             } else if (outOfPatience) {
                 copied++;
                 copy.stopFetching();
-                work.dueNs = nowNs + FETCH_AGAIN_NS;
+                work.dueNs = nowNs + Timer.CANCELLED_FETCH_AGAIN.ns();
                 goOnWithout(work);
             }
         } else if (nowNs - work.dueNs >= 0 || work.owed) {
@@ -252,7 +245,7 @@ public final class CancelledAuctions {
             } else if (work.owed && (outOfPatience || doTooFewKeepIt(work))) {
                 goOnWithout(work);
             } else if (nowNs - work.dueNs >= 0) {
-                work.dueNs = nowNs + (work.owed ? ASK_AGAIN_NS : ASK_AGAIN_ONCE_READY_NS);
+                work.dueNs = nowNs + (work.owed ? Timer.CANCELLED_ASK_AGAIN.ns() : Timer.CANCELLED_ASK_LATER.ns());
                 copy.ask();
             }
         }

@@ -5,6 +5,7 @@ import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogArchive;
 import gavel.core.message.LaneMessage;
@@ -18,7 +19,6 @@ import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,11 +43,6 @@ public final class Refill {
 
     /** How many of the ended auctions, from the first on, need no look at a start. */
     public static final Table<Integer> CHECKED = new Table<>("refill-checked", Integer.class);
-
-    private static final long PATIENCE_NS = Duration.ofSeconds(10).toNanos();
-
-    /** While a peer that is heard may have the auction, since a slow link looks like a liar that gives nothing. */
-    private static final long HOPEFUL_PATIENCE_NS = Duration.ofMinutes(5).toNanos();
 
     /** The work on one auction. */
     private static final class Turn {
@@ -295,7 +290,7 @@ public final class Refill {
         boolean hopeless = current.lackedBy.cardinality() >= self.cluster().quorum() - 1
                 && self.liveness().living().stream()
                         .allMatch(peer -> peer == self.validator() || current.lackedBy.get(peer));
-        return hopeless ? PATIENCE_NS : HOPEFUL_PATIENCE_NS;
+        return hopeless ? Timer.REFILL_WAIT.ns() : Timer.HOPEFUL_REFILL_WAIT.ns();
     }
 
     /** Nobody gives its batches. */

@@ -1,8 +1,8 @@
 package gavel.core.refill;
 
 import gavel.core.host.Host;
+import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
-import java.time.Duration;
 import java.util.function.IntSupplier;
 
 /**
@@ -10,8 +10,6 @@ import java.util.function.IntSupplier;
  * last timers have run, and reading others takes a single event, in which none can.
  */
 final class RefillRoom {
-    /** Longer than any timer that stopped lanes, an opening or a tally leave behind. */
-    private static final Duration LINGER = Duration.ofMillis(600);
 
     private final Host host;
     private final IntSupplier entriesLeft;
@@ -26,7 +24,7 @@ final class RefillRoom {
     /** Lanes of this weight have been stopped. */
     void letGo(int weight) {
         lingering += weight;
-        host.after(LINGER, () -> lingering -= weight);
+        host.after(Timer.REFILL_LINGER.duration(), () -> lingering -= weight);
     }
 
     /** Whether so little is left of stopped lanes that it is not worth waiting for. */

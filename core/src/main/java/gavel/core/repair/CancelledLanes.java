@@ -3,6 +3,7 @@ package gavel.core.repair;
 import gavel.core.fetch.Fetcher;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.Fetched;
 import gavel.core.lane.LaneStore;
 import gavel.core.lane.ShardLimits;
@@ -61,7 +62,8 @@ public final class CancelledLanes {
         this.onWhole = onWhole;
         this.self = self;
         this.disk = new LaneStore(self.store(), auction);
-        this.fetcher = new Fetcher<>(self, Fetched.WAIT, self::others, top -> new LaneMessage.Fetch(auction, top, 1));
+        this.fetcher = new Fetcher<>(
+                self, Timer.BATCH_FETCH.duration(), self::others, top -> new LaneMessage.Fetch(auction, top, 1));
         underWay++;
         self.host().work(Host.Priority.BACKGROUND, () -> withStored(certified), page -> {
             disk.put(page);

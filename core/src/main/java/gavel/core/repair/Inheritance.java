@@ -2,6 +2,7 @@ package gavel.core.repair;
 
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
 import gavel.core.lane.Lane;
 import gavel.core.lane.Replica;
 import gavel.core.lane.ShardLimits;
@@ -13,7 +14,6 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.Stamps;
 import gavel.protocol.quorum.Checks;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +29,6 @@ public final class Inheritance {
 
     /** How many owed batches, from the first on, the peers are asked about at a time. */
     public static final int DOUBTS_AT_ONCE = 256;
-
-    /** How long the peers have to show that a batch is not owed, so that liars cannot plant spare ones on their word. */
-    private static final long DOUBT_NS = Duration.ofSeconds(2).toNanos();
 
     /** A batch above the tips that this validator may have voted for. */
     private static final class Debt {
@@ -108,7 +105,7 @@ public final class Inheritance {
         memories.values().forEach(memory -> replica.absorb(memory.certificates()));
         memories.values().forEach(memory -> memory.claims().forEach(this::inherit));
         memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));
-        long latestAimNs = replica.votes().floorNs() + ShardLimits.AIM_PAST_FLOOR_NS;
+        long latestAimNs = replica.votes().floorNs() + Timer.AIM_PAST_FLOOR.ns();
         memories.values().forEach(memory -> replica.acked(Math.min(memory.ackedNs(), latestAimNs)));
         for (Lane lane : replica.lanes()) {
             owed.put(lane.id(), lane.height());
@@ -166,7 +163,7 @@ public final class Inheritance {
         doubted.forEach(debt -> debt.doubtedNs = OptionalLong.of(debt.doubtedNs.orElse(nowNs)));
         replica.spares()
                 .seekOnly(doubted.stream()
-                        .filter(debt -> nowNs - debt.doubtedNs.orElseThrow() >= DOUBT_NS)
+                        .filter(debt -> nowNs - debt.doubtedNs.orElseThrow() >= Timer.DOUBT.ns())
                         .map(debt -> debt.promise)
                         .filter(promise -> hasNoPlace(promise.batch()))
                         .toList());

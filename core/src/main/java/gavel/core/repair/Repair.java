@@ -4,6 +4,7 @@ import gavel.core.fetch.Fetcher;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.Fetched;
 import gavel.core.lane.Lane;
 import gavel.core.lane.Replica;
@@ -28,7 +29,7 @@ import java.util.stream.Collectors;
 public final class Repair {
 
     private static final int FETCHES_PER_LANE = 4;
-    private static final int ROUNDS_PER_COMPARISON = 3;
+    private static final int ROUNDS_PER_COMPARISON = Timer.COMPARE_TIPS.inStepsOf(Timer.AUCTION_ROUND);
 
     private final Self self;
     private final Replica replica;
@@ -61,7 +62,7 @@ public final class Repair {
         this.server = new CertificateServer(self, replica);
         this.fetcher = new Fetcher<>(
                 self,
-                Fetched.WAIT,
+                Timer.BATCH_FETCH.duration(),
                 self::others,
                 batch -> new LaneMessage.Fetch(
                         replica.auction(), batch, replica.lane(batch.lane()).lowestMissingWith(batch.number())));

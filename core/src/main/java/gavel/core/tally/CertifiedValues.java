@@ -5,12 +5,12 @@ import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
+import gavel.core.host.Timer;
 import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
 import gavel.core.message.TallyMessage.Kind;
 import gavel.protocol.tally.Certified;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +25,6 @@ import java.util.stream.Stream;
  * tally of megabytes crosses to each process about once. Between shards they follow the {@link ShardTree}.
  */
 final class CertifiedValues {
-    private static final Duration WAIT = Duration.ofSeconds(1);
 
     private final Self self;
     private final Digest auction;
@@ -37,7 +36,8 @@ final class CertifiedValues {
         this.self = self;
         this.auction = auction;
         this.onHeld = onHeld;
-        this.fetcher = new Fetcher<>(self, WAIT, List::of, item -> new TallyMessage.Wants(auction, item));
+        this.fetcher = new Fetcher<>(
+                self, Timer.RESULT_FETCH.duration(), List::of, item -> new TallyMessage.Wants(auction, item));
     }
 
     boolean holds(Item item) {

@@ -4,6 +4,7 @@ import gavel.core.fetch.Fetcher;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.message.ResultMessage;
 import gavel.protocol.Roster;
 import gavel.protocol.tally.CertifiedResult;
@@ -12,7 +13,6 @@ import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * in its shard. The result proves itself and proves every page, so no peer is trusted.
  */
 public final class ResultCopier {
-    private static final Duration WAIT = Duration.ofSeconds(1);
 
     /** How many questions in a row may miss before the next auction gets its turn. */
     private static final int MAX_MISSES = Roster.MAX_VALIDATORS;
@@ -78,7 +77,7 @@ public final class ResultCopier {
     public ResultCopier(Self self, Results results) {
         this.self = self;
         this.results = results;
-        this.fetcher = new Fetcher<>(self, WAIT, self::others, part -> switch (part) {
+        this.fetcher = new Fetcher<>(self, Timer.RESULT_FETCH.duration(), self::others, part -> switch (part) {
             case Part.TheResult(Digest auction) -> new ResultMessage.WantsResult(auction);
             case Part.Pages(Digest auction, int lot, int number) -> new ResultMessage.WantsPages(auction, lot, number);
         });

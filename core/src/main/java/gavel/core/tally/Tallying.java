@@ -5,6 +5,7 @@ import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
@@ -25,7 +26,6 @@ import gavel.protocol.tally.RowsStored;
 import gavel.protocol.tally.Settlement;
 import gavel.protocol.tally.Tally;
 import gavel.wire.Digest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -51,7 +51,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing here is stored before step 3: a process that restarts before the settlement does it all again.
  */
 public final class Tallying {
-    private static final Duration RETRY = Duration.ofMillis(200);
 
     private record Own(Revealed revealed, long[] reserveCents) {}
 
@@ -115,7 +114,7 @@ public final class Tallying {
             return;
         }
         if (begun.add(Step.RETRYING)) {
-            self.repeat(RETRY, this::retry);
+            self.repeat(Timer.TALLY_RETRY.duration(), this::retry);
         }
         Optional<CertifiedResult> result = auction.result().or(() -> certified.get(Item.RESULT, CertifiedResult.class));
         if (result.isPresent() && begun.add(Step.PUBLISHING)) {

@@ -14,6 +14,7 @@ import static gavel.core.bidding.Batches.times;
 import static gavel.core.bidding.Batches.tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMemory;
@@ -93,7 +94,7 @@ class HostilePeerTest {
     @Test
     void aPeersWordMovesTheVoteClockOnlyALittlePastWhatItCanShow() {
         assertThat(voteTimeNsAfterInheriting(ns(5_020))).isEqualTo(ns(5_020) + 1);
-        assertThat(voteTimeNsAfterInheriting(Long.MAX_VALUE)).isEqualTo(ns(5_000) + ShardLimits.AIM_PAST_FLOOR_NS + 1);
+        assertThat(voteTimeNsAfterInheriting(Long.MAX_VALUE)).isEqualTo(ns(5_000) + Timer.AIM_PAST_FLOOR.ns() + 1);
     }
 
     private long voteTimeNsAfterInheriting(long ackedNs) {

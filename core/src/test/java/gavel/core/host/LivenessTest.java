@@ -56,7 +56,7 @@ class LivenessTest {
         long minuteNs = Duration.ofMinutes(1).toNanos();
         hear(2, true, false);
         for (int beat = 0; beat < 12; beat++) {
-            host.runMs(Liveness.HEARTBEAT.toMillis());
+            host.runMs(Timer.HEARTBEAT.duration().toMillis());
             beats(1, false);
             liveness.heartbeat(2, new Message.Heartbeat(host.wallNs() - minuteNs, true, 0, false, 0));
         }

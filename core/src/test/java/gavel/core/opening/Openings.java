@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Agenda;
 import gavel.core.NetworkedHost;
-import gavel.core.host.Liveness;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
@@ -65,7 +65,7 @@ final class Openings {
             opening =
                     new Opening(self, day.share(number), auction, lanes, command -> submit(number, command), () -> {});
             host.after(Duration.ZERO, opening::advance);
-            self.repeat(Liveness.HEARTBEAT, () -> {
+            self.repeat(Timer.HEARTBEAT.duration(), () -> {
                 long backlogNs = Opening.backlogNs(List.of(opening)) + feignedBacklog.toNanos();
                 living().forEach(other -> NetworkedHost.heartbeat(other.self, number, backlogNs));
                 return true;

@@ -2,7 +2,7 @@ package gavel.core.refill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.host.Liveness;
+import gavel.core.host.Timer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.core.message.RefillMessage;
@@ -47,7 +47,8 @@ class SlowRefillTest {
         shard.agenda.runFor(Duration.ofSeconds(20));
         assertThat(shard.validator(2).log().ledger().endedCount()).isEqualTo(days + 1);
         shard.replaceFirstDisk();
-        assertThat(shard.refillsWithin(Liveness.HEARTBEAT.multipliedBy(days))).isTrue();
+        assertThat(shard.refillsWithin(Timer.HEARTBEAT.duration().multipliedBy(days)))
+                .isTrue();
     }
 
     @Test

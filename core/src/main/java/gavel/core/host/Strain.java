@@ -1,0 +1,41 @@
+package gavel.core.host;
+
+import gavel.protocol.Cluster;
+
+/** How slow this process's receipts are, for the work outside the lanes that must give way to them. */
+public final class Strain {
+    private final Cluster cluster;
+    private final Liveness liveness;
+    private long unackedNs;
+    private volatile long receiptsTakeNs;
+
+    Strain(Cluster cluster, Liveness liveness) {
+        this.cluster = cluster;
+        this.liveness = liveness;
+    }
+
+    /**
+     * For an auction's {@code Pace} alone.
+     *
+     * @param unackedNs how long the oldest batch of its own lane has waited for its receipts
+     */
+    public void report(long unackedNs, long receiptsTakeNs) {
+        this.unackedNs = unackedNs;
+        this.receiptsTakeNs = receiptsTakeNs;
+    }
+
+    /** About how long a batch of its own lane now waits for its receipts. For any thread. */
+    public long receiptsTakeNs() {
+        return receiptsTakeNs;
+    }
+
+    /**
+     * Whether work that can wait should. Receipts are very slow, or so few validators are left that this one's delays
+     * would be everyone's.
+     */
+    public boolean isHigh() {
+        int fewLeft = Math.min(cluster.size() - 1, cluster.quorum() + (cluster.size() - cluster.quorum()) / 3);
+        return unackedNs > Timer.STRAIN.ns()
+                || (unackedNs > 0 && liveness.heardWithin(Timer.STRAIN.ns() / 2) <= fewLeft);
+    }
+}

@@ -1,0 +1,325 @@
+package gavel.core.host;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+
+import java.time.Duration;
+
+/**
+ * Every wait and period of the core. They are tuned for validators 20 ms apart, which then tick about every 17 ms.
+ *
+ * <p>{@code TimerTest} states how they must relate, so run it after changing one. It also makes the tables in
+ * docs/limits.md from the headings and comments here, so write those for a reader of the manual.
+ */
+public enum Timer {
+
+    // Ticks
+
+    /** The least time between two ticks. */
+    TICK_SPACING(ofMillis(8)),
+    /** A slow machine spaces its ticks up to this far apart, so that they take under half of it. */
+    LONGEST_TICK_SPACING(ofMillis(64)),
+    /** A tick's wait for a quorum's ticks, which may have nothing to say. */
+    TICK_PATIENCE(ofMillis(30)),
+    /** Its further wait for the slowest peers. */
+    TICK_GATHERING(ofMillis(2)),
+    /** The longest wait for the clock to reach an aim. By then the batch's record will have come. */
+    AIM_WAIT(ofMillis(30)),
+    /**
+     * How far past the vote clock's floor an aim is acked. A recovering process takes that much on a peer's bare word,
+     * so every validator must have the same.
+     */
+    AIM_PAST_FLOOR(ofMillis(100)),
+    /**
+     * An owner asks for votes again after three of its usual rounds. A round counts as at least this, and at most
+     * eight times this.
+     */
+    VOTES_ROUND(ofMillis(25)),
+    /** Between the rounds of an auction's slow work beside the ticks. */
+    AUCTION_ROUND(ofMillis(100)),
+
+    // Admission
+
+    /** An entry's wait for its check. After this a client would rather be refused as {@code busy}. */
+    CHECK_WAIT(ofSeconds(1)),
+    /**
+     * Its whole wait for a batch. Past capacity each entry is checked just as its time runs out, so with one limit for
+     * both, all checks would be in vain.
+     */
+    BATCH_WAIT(ofSeconds(2)),
+    /** Between checks for all the senders whose entries were mostly checked in vain. */
+    SUSPECT_CHECK(ofMillis(2)),
+    /** When a refusal that is about the validator tells the client to try again. */
+    RETRY_HINT(ofMillis(100)),
+    /**
+     * Refusals that need a quorum's word share one question in this time, since a question costs as many packets as a
+     * tick.
+     */
+    REFUSAL_PERIOD(ofMillis(200)),
+    /** How long such a refusal may keep back the receipts in its request, before it becomes {@code busy}. */
+    REFUSAL_BESIDE_RECEIPTS(ofMillis(100)),
+    /** Between counts of the accounts and their first bids, by which room is shared out. */
+    RECOUNT(ofSeconds(1)),
+    /** By then what another validator has admitted is in a firm batch here. */
+    UNTIL_FIRM(ofMillis(500)),
+    /** Funds alone get no room while share work is this far behind, since the results would wait for it. */
+    MOST_BACKLOG(ofSeconds(5)),
+    /** So near the close, an account with a usual stake may take room beyond its part. */
+    LAST_ROOM(ofSeconds(10)),
+    /** Heartbeats take about so long, so peers' clocks seem that far behind. */
+    CLOCK_SEEMS_BEHIND(ofMillis(50)),
+
+    // Receipts
+
+    /**
+     * The usual wait for a receipt, until this lane has shown one. A lane's owner that has been silent for so long is
+     * not waited for.
+     */
+    FIRST_GUESS(ofMillis(80)),
+    /** Between looks at the clients that wait. */
+    RECEIPT_LOOK(ofMillis(10)),
+    /** A look that comes this late shows that the process itself has stood still. */
+    PAUSE(ofMillis(100)),
+    /**
+     * When a waiting client is told that its batch has left. A client 20 ms away hears it before it would send copies.
+     */
+    FIRST_NOTICE(ofMillis(80)),
+    /** When it is told again. */
+    SECOND_NOTICE(ofMillis(130)),
+    /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
+    STRAIN(ofMillis(200)),
+    /**
+     * The least wait for its oldest receipt after which a lane refuses entries as {@code busy}. With 1,024 entries out
+     * it waits no longer.
+     */
+    STALL(ofMillis(600)),
+    /**
+     * Otherwise it waits twice as long as usual, up to this. If the process has had no pause, it may wait twice what a
+     * batch took alone.
+     */
+    STALL_IF_SLOW(ofSeconds(1)),
+    /** A client's longest wait during bidding, before it is answered {@code Pending}. */
+    RECEIPT_WAIT(ofSeconds(5)),
+    /** The same from the seal, for the cut and the acks that follow it. */
+    CUT_WAIT(ofSeconds(8)),
+    /** Between looks at the questions that wait for the cut, or for the book. */
+    LOOKUP_LOOK(ofMillis(20)),
+    /** Judgements that need every entry with a receipt share one question to the peers in this time. */
+    BOOK_PERIOD(ofMillis(100)),
+    /** When that question is repeated. */
+    BOOK_ASK_AGAIN(ofMillis(300)),
+    /** When they are given up. It is long enough to find the last batches of an owner that has died. */
+    BOOK_WAIT(ofSeconds(3)),
+
+    // Signatures and repair
+
+    /** The least time between two messages that vouch for signatures. */
+    VOUCH_PERIOD(ofMillis(80)),
+    /** While such messages are this frequent, it is worth waiting for the next. */
+    VOUCH_RUSH(ofMillis(350)),
+    /** The wait for a lane's checkers, before this process checks the signatures itself. */
+    VOUCH_WAIT(ofMillis(500)),
+    /** How long it goes on doing so after it has waited in vain. */
+    VOUCH_DISTRUST(ofSeconds(3)),
+    /** Between the questions of a process that is far behind with its checks. */
+    VOUCH_ASK_AGAIN(ofMillis(500)),
+    /** Between comparisons of the lanes' tips with the peers. */
+    COMPARE_TIPS(ofMillis(300)),
+    /** Between searches for lanes that have stopped with no record. */
+    SWEEP(ofSeconds(1)),
+    /** The wait for a batch, before another peer is asked. */
+    BATCH_FETCH(ofMillis(250)),
+    /** How long peers have to show that a batch is not owed, so that liars cannot plant spare ones on their word. */
+    DOUBT(ofSeconds(2)),
+
+    // Peers
+
+    /** Between heartbeats. At rest it is four times as long. */
+    HEARTBEAT(ofMillis(250)),
+    /** The silence after which a peer is passed over. At rest it is four times as long. */
+    SILENCE(ofMillis(800)),
+    /** A process rests while no close is this near and no peer is recovering. */
+    REST_UNTIL_CLOSE(ofMinutes(10)),
+    /** The silence after which a peer's link no longer counts as merely full. A full link delays heartbeats too. */
+    CONGESTED_SILENCE(ofSeconds(3)),
+    /** No peer is believed to be further behind with its share work. */
+    LONGEST_BACKLOG(ofMinutes(60)),
+    /** A peer may be so far ahead of its rate of signatures, and one message more. */
+    ALLOWANCE_AHEAD(ofSeconds(2)),
+    /** How long none of a peer's signatures is checked after a forged one. */
+    AFTER_A_FORGERY(ofSeconds(1)),
+
+    // The close
+
+    /** So long before the close, a round sets an alarm for its very moment. */
+    CLOSE_ALARM(ofMillis(250)),
+    /** Between repeats of a report, until the cut is in the log. */
+    REPORT_AGAIN(ofMillis(400)),
+    /**
+     * Between answers after the seal. Without it, a stream of questions could use up this process's allowance at every
+     * peer.
+     */
+    BETWEEN_SETTLES(ofMillis(4)),
+    /**
+     * A seal this long before the close shows a wrong clock. Sound ones, and the heartbeats that tell of them, are
+     * closer together.
+     */
+    SEALED_EARLY(ofSeconds(2)),
+    /** How long a settled auction stays in memory, for slower peers and to finish its own revealed set. */
+    LINGER(ofSeconds(10)),
+
+    // Opening and tally
+
+    /** Between the rounds in which an opening looks for work that is due. */
+    OPENING_ROUND(ofMillis(20)),
+    /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
+    LAST_SECONDS(ofSeconds(5)),
+    /**
+     * How long a lane's last bids are left for more to join them. A busy lane fills a chunk sooner, and a whole chunk
+     * costs less than its pieces.
+     */
+    LANE_END(ofSeconds(1)),
+    /** A chunk that is found so long after its last bid most likely has a combination elsewhere. */
+    COMBINED_AFTER(ofSeconds(2)),
+    /** The wait for a combination, before another peer is asked. */
+    COMBINATION_FETCH(ofMillis(250)),
+    /** One validator's turn at combining a chunk, before the next starts too. */
+    TURN(ofMillis(250)),
+    /** The turn before the cut, when nobody is waiting. */
+    EARLY_TURN(ofSeconds(2)),
+    /** The turn on a starved machine. */
+    LONGEST_TURN(ofSeconds(5)),
+    /** How long the turns may stand still while every quorum has a backlog, which liars can feign. */
+    LONGEST_TURN_PAUSE(ofSeconds(12)),
+    /** A turn at computing keys. It is short, since that takes no round trip. */
+    KEYS_TURN(ofMillis(100)),
+    /** An opener's longest wait before it asks again. */
+    LONGEST_RETRY(ofSeconds(2)),
+    /** A queue of share work this short keeps the workers fed, and is no backlog. */
+    SHORT_QUEUE(ofMillis(150)),
+    /** So much more backlog than the others' is worth moving work that has been given out. */
+    OVERLOAD(ofMillis(200)),
+    /** How long an opener passes over a validator that was slow. */
+    SLOW_FOR(ofSeconds(4)),
+    /** The wait for a chunk's witnesses. By then anyone who lacks the amounts has computed them. */
+    WITNESS_WAIT(ofSeconds(10)),
+    /**
+     * From so long after the close, a process that is short of memory helps to open. A full shard is unlocked by then,
+     * and as long is left for the result.
+     */
+    OPENING_OVERDUE(ofSeconds(15)),
+    /** Between repeats of a tally's messages. */
+    TALLY_RETRY(ofMillis(200)),
+    /** The wait for a tally, a result or a page of rows, before another peer is asked. */
+    RESULT_FETCH(ofSeconds(1)),
+
+    // The control log
+
+    /** Between the rounds in which the log looks for work that is due. */
+    LOG_ROUND(ofMillis(100)),
+    /** Between repeats of a small message, and a command's wait before it goes to every validator. */
+    LOG_RESEND(ofMillis(300)),
+    /**
+     * What a live leader gets to commit a waiting command, with 250 ms more for each megabyte. It doubles after n
+     * views with no commit.
+     */
+    LEADER_WAIT(ofMillis(1500)),
+    /**
+     * What a new leader gives its live peers to tell it their locks. When hurried, it is a quarter of a leader's wait.
+     */
+    LOCKS_WAIT(ofMillis(200)),
+    /**
+     * The log is hurried from so long before a close, which is just enough to replace a silent leader. Its probes cost
+     * as many packets as ticks.
+     */
+    HURRY_BEFORE_CLOSE(ofMillis(300)),
+    /** It stays hurried for so long after the close, and while a cut or a hold waits. */
+    HURRY_AFTER_CLOSE(ofMillis(500)),
+    /** Between its rounds when hurried. */
+    HURRIED_ROUND(ofMillis(10)),
+    /**
+     * When hurried, a leader gets four round trips and this, for signatures and the collector, if that is less than
+     * usual. It doubles after 2q-n views with no commit.
+     */
+    HURRIED_MARGIN(ofMillis(80)),
+    /**
+     * When hurried, peers are probed every three round trips, but at most this often, and at least with each resend.
+     */
+    PROBE_PERIOD(ofMillis(50)),
+    /**
+     * A leader that takes this much more than two round trips to answer is passed over. It is more than a pause of the
+     * collector.
+     */
+    PROBE_LATE(ofMillis(100)),
+    /** Reads that need the latest ledger share one question to the first shard in this time. */
+    READ_PERIOD(ofMillis(40)),
+    /**
+     * With no quorum in reach, a read gets the ledger as it is here after this wait. By then a client has asked
+     * others, who may reach one.
+     */
+    READ_WITHOUT_QUORUM(ofSeconds(1)),
+    /** The longest wait for the latest ledger, of a read or a refusal. */
+    READ_WAIT(ofSeconds(5)),
+    /** The wait for a large command, before another peer is asked. */
+    COMMAND_FETCH(ofMillis(200)),
+    /** The same for old blocks, a listing or a page of a snapshot. */
+    HISTORY_FETCH(ofSeconds(1)),
+    /** How long a process that is behind may get offers of snapshots, and no block, before it jumps to one. */
+    STRANDED(ofSeconds(3)),
+    /**
+     * Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but only this often.
+     */
+    ACROSS_SHARDS(ofSeconds(1)),
+    /**
+     * How long a peer that sent false work is ignored. Such work then takes a thousandth of a worker, and a repaired
+     * peer is soon heard.
+     */
+    FALSE_WORK(ofSeconds(5)),
+
+    // Recovery and refilling
+
+    /** Between the questions of a process that has just started. */
+    RECOVERY_ASK_AGAIN(ofMillis(250)),
+    /** How long the refill of a settled auction may make no progress, before the next one gets a turn. */
+    REFILL_WAIT(ofSeconds(10)),
+    /** The same while a peer that is heard may have it, since a slow link looks like a liar that gives nothing. */
+    HOPEFUL_REFILL_WAIT(ofMinutes(5)),
+    /**
+     * How long a refilled auction's memory still counts as taken, since the timers of its stopped parts hold on to it.
+     */
+    REFILL_LINGER(ofMillis(600)),
+    /** Between questions about a cancelled auction's batches, while the refill waits for them. */
+    CANCELLED_ASK_AGAIN(ofSeconds(1)),
+    /** The same once it no longer does. */
+    CANCELLED_ASK_LATER(ofSeconds(10)),
+    /** How long the other peers have, once q-1 have answered and it is not enough. */
+    CANCELLED_WAIT(ofSeconds(30)),
+    /** When batches that nobody gave are asked for again. */
+    CANCELLED_FETCH_AGAIN(ofMinutes(10));
+
+    private final Duration duration;
+    private final long ns;
+
+    Timer(Duration duration) {
+        this.duration = duration;
+        this.ns = duration.toNanos();
+    }
+
+    public Duration duration() {
+        return duration;
+    }
+
+    public long ns() {
+        return ns;
+    }
+
+    public int ms() {
+        return Math.toIntExact(duration.toMillis());
+    }
+
+    /** This wait as a count of steps, for one that a pause of the process must not use up. */
+    public int inStepsOf(Timer step) {
+        return Math.toIntExact(ns / step.ns);
+    }
+}
