@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.host.Busy;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.log.ControlLog;
@@ -91,6 +92,7 @@ final class Intake {
     /** An entry is too late only if the revealed set lacks it. For one that is there, the row now serves as the receipt. */
     private void searchRows(Digest auction, Entries entries, Consumer<Answers> reply) {
         if (searches >= MOST_SEARCHES) {
+            self.host().meter().busy(Busy.LATE_QUEUE, entries.count());
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
             return;
         }

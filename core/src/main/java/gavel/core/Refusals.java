@@ -1,5 +1,6 @@
 package gavel.core;
 
+import gavel.core.host.Busy;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.log.ControlLog;
@@ -139,7 +140,11 @@ final class Refusals {
                 && before.equals(grounds(auction, entry, inDoubt(refusal).orElseThrow()))) {
             return refusal;
         }
-        return ClientRequest.refusal(self.liveness().hasQuorum() ? Reason.BUSY : Reason.NO_QUORUM);
+        if (!self.liveness().hasQuorum()) {
+            return ClientRequest.refusal(Reason.NO_QUORUM);
+        }
+        self.host().meter().busy(Busy.UNCONFIRMED_REFUSAL, 1);
+        return ClientRequest.refusal(Reason.BUSY);
     }
 
     /** Empty unless the reason holds now, as far as this process knows. */

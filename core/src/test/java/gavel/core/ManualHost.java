@@ -1,10 +1,14 @@
 package gavel.core;
 
+import gavel.core.host.Busy;
+import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,6 +19,7 @@ public final class ManualHost extends VirtualHost {
     public record Sent(List<Peer> to, Message message) {}
 
     public final List<Sent> sent = new ArrayList<>();
+    public final Map<Busy, Integer> busy = new EnumMap<>(Busy.class);
     public boolean diskStalled;
     public long bytesScanned;
 
@@ -55,6 +60,16 @@ public final class ManualHost extends VirtualHost {
     @Override
     public long monotonicNs() {
         return super.monotonicNs() + stoodStillNs;
+    }
+
+    @Override
+    public Meter meter() {
+        return new Meter() {
+            @Override
+            public void busy(Busy cause, int entries) {
+                busy.merge(cause, entries, Integer::sum);
+            }
+        };
     }
 
     /** Removes and returns the messages of one type that were sent. */

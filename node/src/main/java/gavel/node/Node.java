@@ -85,11 +85,11 @@ public final class Node implements AutoCloseable {
             this.server = new HttpsServer(site);
             closers.push(server::close);
 
-            Host host = wrap.apply(new ProcessHost(core, workers, network, store));
+            Host host = wrap.apply(new ProcessHost(core, workers, network, store, metrics.bids()));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
-            this.api = new Api(validator, core::arrive, monitor, requests);
+            this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
             closers.push(api::close);
             core.execute(validator::start);
             metrics.watch(monitor);

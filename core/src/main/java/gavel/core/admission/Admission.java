@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.core.host.Busy;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -31,12 +32,24 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry validator. A client's entry that is already in some lane only waits for that batch's receipts. Any other
  * goes past the listing, the cryptography, the funds and the room into this process's own lane.
  */
 public final class Admission {
+
+    /** Why this process's lane takes nothing for now. Only {@code busy} has a cause. */
+    private record Obstacle(Reason reason, @Nullable Busy cause) {
+        static Optional<Obstacle> of(Reason reason) {
+            return Optional.of(new Obstacle(reason, null));
+        }
+
+        static Optional<Obstacle> busy(Busy cause) {
+            return Optional.of(new Obstacle(Reason.BUSY, cause));
+        }
+    }
 
     private final Self self;
     private final Supplier<Auction> auction;
@@ -97,7 +110,7 @@ public final class Admission {
 
     public void submit(Entries entries, Sender sender, ClientRequest request) {
         Bidders bidders = auction.get().bidders();
-        Optional<Reason> obstacle = obstacle();
+        Optional<Obstacle> obstacle = obstacle();
         long nowNs = self.host().monotonicNs();
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
@@ -109,8 +122,9 @@ public final class Admission {
             if (!awaitElsewhere(arrival)) {
                 objection(arrival)
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
+                        .flatMap(Obstacle::of)
                         .or(() -> obstacle)
-                        .ifPresentOrElse(reason -> turnAway(arrival, reason), () -> queue.add(arrival));
+                        .ifPresentOrElse(why -> turnAway(arrival, why), () -> queue.add(arrival));
             }
         }
         advance();
@@ -120,9 +134,9 @@ public final class Admission {
     public void advance() {
         if (!queue.isEmpty()) {
             obstacle()
-                    .ifPresent(reason -> queue.drain(arrival -> {
+                    .ifPresent(why -> queue.drain(arrival -> {
                         if (!awaitElsewhere(arrival)) {
-                            turnAway(arrival, reason);
+                            turnAway(arrival, why);
                         }
                     }));
             queue.checkBetweenTicks();
@@ -161,6 +175,7 @@ public final class Admission {
                 Entries.concat(members.stream().map(EntryQueue.Arrival::entry).toList());
         Optional<Proposer.Proposal> proposal = proposer.next(entries, wallNs);
         proposal.filter(_ -> !members.isEmpty()).ifPresent(it -> {
+            self.host().meter().proposed(members.size());
             receipts.expect(it.held(), it.tree(), () -> acknowledged(members, it.held()));
             for (EntryQueue.Arrival one : waiting) {
                 int index = Objects.requireNonNull(places.get(one.leaf()));
@@ -202,22 +217,25 @@ public final class Admission {
         }
     }
 
-    /** Why this process's lane takes nothing for now. */
-    private Optional<Reason> obstacle() {
+    private Optional<Obstacle> obstacle() {
         if (!open.getAsBoolean()) {
-            return Optional.of(whyOver());
+            return Obstacle.of(whyOver());
         }
         if (!auction.get().hasLines()) {
             // Nobody votes there, so what this process has inherited is all that can ever count.
-            return Optional.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
+            return Obstacle.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
         }
         Pace.State state = pace.state();
         if (state == Pace.State.CUT_OFF) {
-            return Optional.of(Reason.NO_QUORUM);
+            return Obstacle.of(Reason.NO_QUORUM);
         }
-        return state == Pace.State.STALLED || self.store().isStalled() || proposer.roomLeft() <= 0
-                ? Optional.of(Reason.BUSY)
-                : Optional.empty();
+        if (self.store().isStalled()) {
+            return Obstacle.busy(Busy.DISK_STALLED);
+        }
+        if (state == Pace.State.STALLED) {
+            return Obstacle.busy(Busy.LANE_STALLED);
+        }
+        return proposer.roomLeft() <= 0 ? Obstacle.busy(Busy.LANE_FULL) : Optional.empty();
     }
 
     private Reason whyOver() {
@@ -227,6 +245,13 @@ public final class Admission {
         long shardsTimeNs = self.host().wallNs() + self.liveness().medianClockAheadNs() + Timer.CLOCK_SEEMS_BEHIND.ns();
         // If only this clock has reached the close, the client has no time to wait here.
         return replica.isCut() || shardsTimeNs >= auction.get().listing().closeNs() ? Reason.CLOSED : Reason.NOT_READY;
+    }
+
+    private void turnAway(EntryQueue.Arrival arrival, Obstacle obstacle) {
+        if (obstacle.cause() != null) {
+            self.host().meter().busy(obstacle.cause(), 1);
+        }
+        turnAway(arrival, obstacle.reason());
     }
 
     /** Only the cut can say that an entry is too late, since another lane may have a copy. */

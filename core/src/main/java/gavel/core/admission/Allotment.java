@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.core.host.Busy;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.Proposer;
@@ -90,7 +91,11 @@ public final class Allotment {
         Book.Effect effect = book.effect(slot, entry, 0);
         Optional<Reason> refusal = overreach(bidder, effect, entry.isWithdrawal(0));
         if (refusal.isEmpty() && !findRoom(bidder, effect, entry.isWithdrawal(0), weight(index), free)) {
+            self.host().meter().busy(Busy.ACCOUNT_ROOM, 1);
             return Optional.of(Reason.BUSY);
+        }
+        if (refusal.equals(Optional.of(Reason.BUSY))) {
+            self.host().meter().busy(Busy.UNCOUNTED, 1);
         }
         if (refusal.isEmpty()) {
             book.count(slot, entry, 0);

@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.core.host.Busy;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
@@ -62,7 +63,7 @@ final class EntryQueue {
         if (unchecked.size() >= 2 * capacity
                 || (unchecked.size() >= capacity && !unchecked.isBelowItsPart(arrival.source(), capacity))) {
             host.mark(Mark.FILLED_A_QUEUE);
-            arrival.seat().refuse(Reason.BUSY);
+            refuse(arrival, Busy.CHECK_QUEUE);
         } else {
             unchecked.add(arrival.source(), arrival);
         }
@@ -103,7 +104,7 @@ final class EntryQueue {
         if (!isEmpty() && host.monotonicNs() - tickedNs > Timer.BATCH_WAIT.ns()) {
             Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > Timer.BATCH_WAIT.ns();
             Stream.concat(checked.removeWhile(isLate).stream(), unchecked.removeWhile(isLate).stream())
-                    .forEach(arrival -> arrival.seat().refuse(Reason.BUSY));
+                    .forEach(arrival -> refuse(arrival, Busy.BATCH_WAIT));
         }
     }
 
@@ -114,7 +115,7 @@ final class EntryQueue {
             if (waitedNs(next) <= Timer.BATCH_WAIT.ns()) {
                 return Optional.of(next);
             }
-            next.seat().refuse(Reason.BUSY);
+            refuse(next, Busy.BATCH_WAIT);
         }
         return Optional.empty();
     }
@@ -138,6 +139,11 @@ final class EntryQueue {
         return isShort;
     }
 
+    private void refuse(Arrival arrival, Busy cause) {
+        host.meter().busy(cause, 1);
+        arrival.seat().refuse(Reason.BUSY);
+    }
+
     private long waitedNs(Arrival arrival) {
         return host.monotonicNs() - arrival.arrivedNs();
     }
@@ -150,8 +156,10 @@ final class EntryQueue {
         List<Arrival> arrivals = new ArrayList<>();
         while (arrivals.size() < most && !unchecked.isEmpty()) {
             Arrival next = unchecked.remove();
-            if (waitedNs(next) > Timer.CHECK_WAIT.ns() || (suspects.includes(next.source()) && !suspects.takeCheck())) {
-                next.seat().refuse(Reason.BUSY);
+            if (waitedNs(next) > Timer.CHECK_WAIT.ns()) {
+                refuse(next, Busy.CHECK_WAIT);
+            } else if (suspects.includes(next.source()) && !suspects.takeCheck()) {
+                refuse(next, Busy.SUSPECT);
             } else {
                 arrivals.add(next);
             }

@@ -7,8 +7,11 @@ import gavel.core.admission.Bookkeeper;
 import gavel.core.admission.DepositCounter;
 import gavel.core.admission.Deposits;
 import gavel.core.admission.Rooms;
+import gavel.core.host.Busy;
+import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
+import gavel.core.host.TickStep;
 import gavel.core.host.Timer;
 import gavel.core.lane.Allowances;
 import gavel.core.lane.Checker;
@@ -125,7 +128,7 @@ public final class Lanes {
         this.others = self.others();
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
-        this.ticker = new Ticker(self, new Steps());
+        this.ticker = new Ticker(self, new Steps(self.host().meter().stopwatch()));
         this.inbox = new TickInbox(self, auction.get(), replica, allowances);
         this.voter =
                 new Voter(self, replica, listing.closeNs(), auction.get().hasLines(), this::isStalled, this::wakeAfter);
@@ -205,6 +208,7 @@ public final class Lanes {
         Optional<Consumer<Answers>> taken =
                 open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
         if (taken.isEmpty()) {
+            self.host().meter().busy(Busy.LATE_QUEUE, entries.count());
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
             return;
         }
@@ -445,31 +449,43 @@ public final class Lanes {
     }
 
     private final class Steps implements Ticker.Steps {
+        private final Meter.Stopwatch watch;
         private Voter.Decision decision = Voter.Decision.NOTHING;
+
+        Steps(Meter.Stopwatch watch) {
+            this.watch = watch;
+        }
 
         @Override
         public void prepare() {
+            watch.start();
             inbox.drain();
+            watch.lap(TickStep.PREPARE);
         }
 
         /** One sync makes the decisions durable. Meanwhile they are signed, and the latest bids are checked. */
         @Override
         public void tick(long number) {
+            watch.lap(TickStep.GATHER);
             inbox.drain();
             onCertified.run();
+            watch.lap(TickStep.READ);
             long wallNs = self.host().wallNs();
             boolean decided = open.getAsBoolean() && voter.decide(wallNs);
             repair.askOwners(voter.unbacked());
             replica.save();
+            watch.lap(TickStep.DECIDE);
             decision = Voter.Decision.NOTHING;
             if (decided) {
                 long startNs = self.host().monotonicNs();
                 self.store().afterSync(() -> onSynced(number, startNs));
                 decision = voter.sign();
                 ticker.signingTook(self.host().monotonicNs() - startNs);
+                watch.lap(TickStep.SIGN);
             }
             if (owner != null) {
                 owner.admission().checkForTick();
+                watch.lap(TickStep.CHECK);
             }
             if (!decided) {
                 send(number);
@@ -477,6 +493,7 @@ public final class Lanes {
         }
 
         private void onSynced(long number, long startNs) {
+            watch.lap(TickStep.SYNC);
             pace.syncTook(self.host().monotonicNs() - startNs);
             send(number);
         }
@@ -487,8 +504,10 @@ public final class Lanes {
             Optional<Batch> batch = owner == null || !open.getAsBoolean()
                     ? Optional.empty()
                     : owner.admission().propose(wallNs);
+            watch.lap(TickStep.PROPOSE);
             boolean speaks = batch.isPresent() || !decision.equals(Voter.Decision.NOTHING);
             if (speaks) {
+                self.host().meter().ticked();
                 vouchers.tell();
                 self.host()
                         .send(
@@ -504,6 +523,7 @@ public final class Lanes {
             if (owner != null && speaks) {
                 owner.admission().advance();
             }
+            watch.lap(TickStep.SEND);
             ticker.finish(speaks ? OptionalLong.of(number) : OptionalLong.empty());
         }
     }

@@ -70,5 +70,11 @@ public interface Host {
     }
 
     /** Says that the core has taken this path. Nothing may depend on it. */
-    default void mark(Mark mark) {}
+    default void mark(Mark mark) {
+        meter().mark(mark);
+    }
+
+    default Meter meter() {
+        return Meter.NONE;
+    }
 }

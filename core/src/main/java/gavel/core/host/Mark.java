@@ -1,6 +1,6 @@
 package gavel.core.host;
 
-/** A short cut or a brake that leaves little or no trace in the traffic. The simulator counts them, to show its reach. */
+/** A short cut or a brake that leaves little or no trace in the traffic. The simulator counts them to show its reach, and a real process for its metrics. */
 public enum Mark {
     /** Told the peers which signatures it has found good. */
     GAVE_WORD,

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.ManualHost;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
+import gavel.core.host.Busy;
 import gavel.core.host.Threshold;
 import gavel.core.lane.ShardLimits;
 import gavel.crypto.sign.SigningKey;
@@ -28,6 +29,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,7 @@ class AdmissionTest {
         Reply reply = bench.submit(bid(1));
         bench.run(1_500);
         assertThat(bench.submit(bid(1)).words()).containsExactly("busy");
+        assertThat(bench.host.busy).isEqualTo(Map.of(Busy.LANE_STALLED, 1));
         bench.run(3_500);
         assertThat(reply.words()).containsExactly("pending");
     }
@@ -160,6 +163,7 @@ class AdmissionTest {
             bench.send(1, junk);
         }
         assertThat(bench.send(1, forged(bid(0))).words()).containsExactly("busy");
+        assertThat(bench.host.busy).containsOnlyKeys(Busy.CHECK_QUEUE);
 
         Reply other = bench.send(2, bid(1));
         bench.runWithPeers(200);
@@ -188,6 +192,7 @@ class AdmissionTest {
         bench.runWithPeers(200);
         assertThat(Collections.frequency(reply.words(), "bad_signature")).isBetween(1, 64);
         assertThat(reply.words().subList(64, 200)).containsOnly("busy");
+        assertThat(bench.host.busy).isEqualTo(Map.of(Busy.SUSPECT, Collections.frequency(reply.words(), "busy")));
         assertThat(reply.words().getLast()).isEqualTo("receipt");
     }
 
@@ -215,12 +220,16 @@ class AdmissionTest {
         nearlyFull.runWithPeers(400);
         assertThat(greedy.words()).containsOnly("receipt");
         assertThat(more.getLast().words()).containsOnly("busy");
+        assertThat(nearlyFull.host.busy).containsKey(Busy.ACCOUNT_ROOM);
         assertThat(other.words()).containsExactly("receipt");
     }
 
     @Test
     void aValidatorWhoseLanesAreFullSendsClientsElsewhere() {
-        assertThat(withRoomFor(100).submit(bid(1)).words()).containsExactly("busy");
+        Bench full = withRoomFor(100);
+
+        assertThat(full.submit(bid(1)).words()).containsExactly("busy");
+        assertThat(full.host.busy).isEqualTo(Map.of(Busy.LANE_FULL, 1));
     }
 
     /** A validator in its second boot, whose first lane took all but this much. */

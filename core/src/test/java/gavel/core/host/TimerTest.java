@@ -62,7 +62,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -242,7 +241,7 @@ class TimerTest {
         return ms % 1000 == 0 ? ms / 1000 + " s" : ms + " ms";
     }
 
-    private static void assertRising(long... ms) {
-        assertThat(LongStream.of(ms).boxed().toList()).isSorted().doesNotHaveDuplicates();
+    private static void assertRising(Integer... ms) {
+        assertThat(ms).isSorted().doesNotHaveDuplicates();
     }
 }

@@ -3,7 +3,9 @@ package gavel.node.api;
 import gavel.core.Validator;
 import gavel.node.net.HttpIncoming;
 import gavel.node.net.Incoming;
+import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Monitor;
+import gavel.node.watch.Overload;
 import gavel.protocol.api.Urls;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
@@ -32,6 +34,7 @@ public final class Api implements AutoCloseable {
     private final Backend backend;
     private final List<Route> routes;
     private final Predicate<Incoming> filter;
+    private final Consumer<Overload> onBusy;
 
     /**
      * Makes the routes.
@@ -39,11 +42,12 @@ public final class Api implements AutoCloseable {
      * @param core the validator's thread
      * @param filter says whether a route is to see a request. Rehearsals put their faults there
      */
-    public Api(Validator validator, Executor core, Monitor monitor, Predicate<Incoming> filter) {
+    public Api(Validator validator, Executor core, Monitor monitor, BidMetrics metrics, Predicate<Incoming> filter) {
+        this.onBusy = metrics::overloaded;
         this.filter = filter;
         this.backend = new Backend(validator, core, () -> monitor.closesWithin(RUSH));
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend);
-        BidRoutes bids = new BidRoutes(backend);
+        BidRoutes bids = new BidRoutes(backend, metrics);
         AuctionRoutes auctions = new AuctionRoutes(backend);
         ResultRoutes results = new ResultRoutes(backend, auctions);
         ConnectionRoutes connection = new ConnectionRoutes(backend);
@@ -79,7 +83,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.STATUS, auctions::status),
                 get(Urls.account(":account"), accounts::account),
                 get(Urls.ACCOUNTS, accounts::accounts),
-                post(Urls.ORDERS, new OrderRoute(backend)::order),
+                post(Urls.ORDERS, new OrderRoute(backend, metrics)::order),
                 get(Urls.HEIGHT, exchange::height),
                 get(Urls.CANCELLATIONS, exchange::latestCommit),
                 post(Urls.CANCELLATIONS, exchange::hold),
@@ -91,7 +95,7 @@ public final class Api implements AutoCloseable {
     public void mount(Router router) {
         for (Route route : routes) {
             router.route(route.method(), route.path())
-                    .handler(http -> start(route, new Request(new HttpIncoming(http), http.pathParams())));
+                    .handler(http -> start(route, new Request(new HttpIncoming(http), http.pathParams(), onBusy)));
         }
         router.errorHandler(400, http -> fail(http, new Problem(Problem.Kind.MALFORMED, "the address is malformed")));
         router.errorHandler(404, http -> fail(http, unknownAddress()));
@@ -107,7 +111,7 @@ public final class Api implements AutoCloseable {
         for (Route route : routes) {
             Optional<Map<String, String>> parameters = route.match(method, incoming.address());
             if (parameters.isPresent()) {
-                start(route, new Request(incoming, parameters.get()));
+                start(route, new Request(incoming, parameters.get(), onBusy));
                 return;
             }
         }

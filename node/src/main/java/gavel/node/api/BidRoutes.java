@@ -1,8 +1,12 @@
 package gavel.node.api;
 
+import gavel.core.host.Busy;
+import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.node.net.FairQueue;
 import gavel.node.net.Incoming;
+import gavel.node.watch.BidMetrics;
+import gavel.node.watch.Overload;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
@@ -24,9 +28,9 @@ final class BidRoutes {
     private static final Duration ENTRIES_TURN = Duration.ofMillis(6);
 
     private static final Duration LOOKUPS_TURN = Duration.ofMillis(1);
-    private static final int RETRY_AFTER_MS = 100;
 
     private final Backend backend;
+    private final BidMetrics metrics;
     private final Bodies entryBodies =
             new Bodies(Limits.ENTRIES * Entries.SIZE, "a request has at most " + Limits.ENTRIES + " entries", 64 << 20);
     private final Bodies slotBodies =
@@ -35,8 +39,9 @@ final class BidRoutes {
     private final FairQueue lookupQueue;
     private final FateRoute fates;
 
-    BidRoutes(Backend backend) {
+    BidRoutes(Backend backend, BidMetrics metrics) {
         this.backend = backend;
+        this.metrics = metrics;
         this.entryQueue = backend.queueForCore(ENTRIES_TURN, MOST_QUEUED);
         this.lookupQueue = backend.queueForCore(LOOKUPS_TURN, MOST_QUEUED);
         this.fates = new FateRoute(backend);
@@ -49,18 +54,21 @@ final class BidRoutes {
         Optional<Integer> withinMs = request.number("withinMs", Integer.MAX_VALUE);
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
+            long arrivedNs = System.nanoTime();
+            requireAny(entries.count());
+            metrics.received(entries.count());
+            Consumer<Answers> reply = answers -> answer(request, entries, answers, arrivedNs);
             if (withinMs.isPresent() && expectedMs() > withinMs.get()) {
-                refuseAsBusy(request, entries.count());
-                return;
-            }
-            boolean queued = queue(
-                    entryQueue,
-                    request,
+                metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
+                reply.accept(busy(entries.count()));
+            } else if (entryQueue.offer(
+                    request.caller(),
                     entries.count(),
-                    () -> backend.validator()
-                            .submit(auction, entries, sender, answers -> answer(request, entries, answers)));
-            if (queued) {
+                    () -> backend.validator().submit(auction, entries, sender, reply))) {
                 request.incoming().notice();
+            } else {
+                metrics.busy(Busy.PORT_QUEUE, entries.count());
+                reply.accept(busy(entries.count()));
             }
         });
     }
@@ -68,13 +76,14 @@ final class BidRoutes {
     void receipts(Request request) {
         Digest auction = request.auction();
         Duration wait = Duration.ofMillis(request.waitMs());
-        slots(
-                request,
-                slots -> queue(
-                        lookupQueue,
-                        request,
-                        slots.size(),
-                        () -> backend.validator().receipts(auction, slots, wait, sender(request), request::reply)));
+        slots(request, slots -> {
+            requireAny(slots.size());
+            Runnable ask = () -> backend.validator().receipts(auction, slots, wait, sender(request), request::reply);
+            if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
+                metrics.overloaded(Overload.LOOKUP_QUEUE);
+                request.reply(busy(slots.size()));
+            }
+        });
     }
 
     void fates(Request request) {
@@ -87,8 +96,8 @@ final class BidRoutes {
                 2 * entryQueue.behindNs() + backend.validator().receiptsTakeNs());
     }
 
-    private static void refuseAsBusy(Request request, int count) {
-        request.reply(Answers.all(count, new Answers.Refused(Reason.BUSY, RETRY_AFTER_MS)));
+    private static Answers busy(int count) {
+        return Answers.all(count, ClientRequest.refusal(Reason.BUSY));
     }
 
     private static Sender sender(Request request) {
@@ -97,7 +106,8 @@ final class BidRoutes {
                 request.caller().id(), !request.caller().isUnknown(), () -> incoming.execute(incoming::notice));
     }
 
-    private static void answer(Request request, Entries entries, Answers answers) {
+    private void answer(Request request, Entries entries, Answers answers, long arrivedNs) {
+        metrics.answered(answers, System.nanoTime() - arrivedNs);
         for (int i = 0; i < entries.count() && request.caller().isUnknown(); i++) {
             if (answers.answers().get(i) instanceof Answers.Acknowledged) {
                 request.caller().gotReceipt(entries.key(i));
@@ -106,16 +116,10 @@ final class BidRoutes {
         request.reply(answers);
     }
 
-    /** Returns false if it has refused the request. */
-    private static boolean queue(FairQueue queue, Request request, int count, Runnable step) {
+    private static void requireAny(int count) {
         if (count == 0) {
             throw new Problem(Problem.Kind.MALFORMED, "the body is empty");
         }
-        boolean queued = queue.offer(request.caller(), count, step);
-        if (!queued) {
-            refuseAsBusy(request, count);
-        }
-        return queued;
     }
 
     private void slots(Request request, Consumer<List<Digest>> then) {

@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.node.net.Caller;
 import gavel.node.net.Incoming;
+import gavel.node.watch.Overload;
 import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -54,7 +55,8 @@ final class Bodies {
                     ? ofStrangers.getFirst()
                     : charges.firstEntry().getKey();
             release(oldest);
-            oldest.request.onLoop(() -> oldest.refuse(Problem.Kind.BUSY, "too many large requests are arriving"));
+            oldest.request.onLoop(
+                    () -> oldest.refuse(Problem.busy(Overload.LARGE_BODIES, "too many large requests are arriving")));
         }
     }
 
@@ -85,14 +87,15 @@ final class Bodies {
             }
             int size = body.size() + part.length;
             if (size > mostBytes) {
-                refuse(Problem.Kind.TOO_LARGE, limit);
+                refuse(new Problem(Problem.Kind.TOO_LARGE, limit));
             } else if (size <= SMALL_BYTES) {
                 body.writeBytes(part);
             } else {
                 if (charged == 0) {
                     isStrangers = request.caller().isStranger();
                     cancelDeadline = request.after(
-                            DEADLINE_MS, () -> refuse(Problem.Kind.TOO_SLOW, "a body must arrive within 30 seconds"));
+                            DEADLINE_MS,
+                            () -> refuse(new Problem(Problem.Kind.TOO_SLOW, "a body must arrive within 30 seconds")));
                 }
                 charge(this, size - charged);
                 charged = size;
@@ -129,9 +132,9 @@ final class Bodies {
             return true;
         }
 
-        private void refuse(Problem.Kind kind, String detail) {
+        private void refuse(Problem problem) {
             if (stop()) {
-                request.fail(new Problem(kind, detail));
+                request.fail(problem);
             }
         }
     }

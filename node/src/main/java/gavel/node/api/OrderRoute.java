@@ -1,6 +1,8 @@
 package gavel.node.api;
 
 import gavel.node.net.FairQueue;
+import gavel.node.watch.BidMetrics;
+import gavel.node.watch.Overload;
 import gavel.protocol.api.Limits;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
@@ -18,11 +20,13 @@ final class OrderRoute {
     private static final int SMALL_BYTES = 1024;
 
     private final Backend backend;
+    private final BidMetrics metrics;
     private final FairQueue thread;
     private final Bodies bodies = new Bodies(
             Limits.ORDER_BYTES, "an order has at most " + Limits.ORDER_BYTES + " bytes", 3 * Limits.ORDER_BYTES);
 
-    OrderRoute(Backend backend) {
+    OrderRoute(Backend backend, BidMetrics metrics) {
+        this.metrics = metrics;
         this.backend = backend;
         this.thread = backend.queueForOneYieldingThread("api-orders-");
     }
@@ -40,13 +44,20 @@ final class OrderRoute {
     private void check(Request request, byte[] body) {
         if (Order.isSigned(backend.cluster(), body)) {
             Order order = decodeCurrent(body);
-            backend.onCore(request, () -> backend.validator().log().order(order, request::reply));
+            backend.onCore(request, () -> backend.validator().log().order(order, reply -> answer(request, reply)));
             return;
         }
         if (body.length <= SMALL_BYTES) {
             var _ = decode(body);
         }
         request.reply(new OrderReply(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""), Optional.empty()));
+    }
+
+    private void answer(Request request, OrderReply reply) {
+        if (reply.outcome() instanceof Outcome.Refused(Refusal why, String _) && why == Refusal.BUSY) {
+            metrics.overloaded(Overload.ORDERS);
+        }
+        request.reply(reply);
     }
 
     /** A retired order gets a problem and no refusal, since the program that sent it could not decode that one. */

@@ -1,7 +1,10 @@
 package gavel.node.api;
 
+import gavel.node.watch.Overload;
 import gavel.protocol.api.Urls;
 import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Ends a request with an RFC 9457 error. Clients compare details across validators, so a detail names no process. */
 final class Problem extends RuntimeException {
@@ -36,11 +39,25 @@ final class Problem extends RuntimeException {
 
     private final Kind kind;
     private final String detail;
+    private final @Nullable Overload overload;
 
     Problem(Kind kind, String detail) {
+        this(kind, detail, null);
+    }
+
+    private Problem(Kind kind, String detail, @Nullable Overload overload) {
         super(detail, null, false, false);
+        this.overload = overload;
         this.kind = kind;
         this.detail = detail;
+    }
+
+    static Problem busy(Overload cause, String detail) {
+        return new Problem(Kind.BUSY, detail, cause);
+    }
+
+    Optional<Overload> overload() {
+        return Optional.ofNullable(overload);
     }
 
     Body body() {

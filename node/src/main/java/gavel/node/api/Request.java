@@ -3,6 +3,7 @@ package gavel.node.api;
 import gavel.node.net.Caller;
 import gavel.node.net.FairQueue;
 import gavel.node.net.Incoming;
+import gavel.node.watch.Overload;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,8 +32,15 @@ final class Request {
 
     private final Incoming incoming;
     private final Map<String, String> pathParameters;
+    private final Consumer<Overload> onBusy;
 
     Request(Incoming incoming, Map<String, String> pathParameters) {
+        this(incoming, pathParameters, _ -> {});
+    }
+
+    /** @param onBusy is told the cause if the request fails as busy */
+    Request(Incoming incoming, Map<String, String> pathParameters, Consumer<Overload> onBusy) {
+        this.onBusy = onBusy;
         this.incoming = incoming;
         this.pathParameters = pathParameters;
     }
@@ -122,7 +131,7 @@ final class Request {
         boolean queued = queue.offer(caller(), weight, incoming.charge().unlessOver(() -> guard(step)));
         if (!queued) {
             caller().refusedAsBusy();
-            fail(new Problem(Problem.Kind.BUSY, "too many requests are waiting"));
+            fail(Problem.busy(Overload.THREAD_QUEUE, "too many requests are waiting"));
         }
     }
 
@@ -173,6 +182,7 @@ final class Request {
 
     /** Only on the request's loop. */
     void failNow(Problem problem) {
+        problem.overload().ifPresent(onBusy);
         Problem.Body body = problem.body();
         incoming.fail(body.status(), body.detail(), Json.encode(body));
     }

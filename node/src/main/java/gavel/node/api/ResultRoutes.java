@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
+import gavel.node.watch.Overload;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
@@ -131,7 +132,7 @@ final class ResultRoutes {
                     "the auction was cancelled: " + info.reason().orElseThrow());
         }
         if (waiting.size() >= MOST_WAITING) {
-            throw new Problem(Problem.Kind.BUSY, "too many readers are waiting");
+            throw Problem.busy(Overload.RESULT_READERS, "too many readers are waiting");
         }
         waiting.put(request, waiter);
         request.incoming().charge().whenOver(() -> waiting.remove(request));

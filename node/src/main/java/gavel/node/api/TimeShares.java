@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.node.watch.Overload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class TimeShares {
         long startNs = clockNs.getAsLong();
         long owedNs = Math.max(0, paidNs.getOrDefault(account, startNs) - startNs);
         if (owedNs > GRACE_NS) {
-            throw new Problem(Problem.Kind.BUSY, "the account has asked too much; wait a moment");
+            throw Problem.busy(Overload.TIME_SHARE, "the account has asked too much; wait a moment");
         }
         T result = work.get();
         paidNs.put(account, startNs + owedNs + SHARES * (clockNs.getAsLong() - startNs));

@@ -1,6 +1,7 @@
 package gavel.node.host;
 
 import gavel.core.host.Host;
+import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.message.LaneMessage;
@@ -16,10 +17,11 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The core's world in a real process. */
-public record ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, RandomGenerator random)
+public record ProcessHost(
+        CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter, RandomGenerator random)
         implements Host {
-    public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store) {
-        this(core, pool, network, store, new SecureRandom());
+    public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
+        this(core, pool, network, store, meter, new SecureRandom());
     }
 
     public static long systemWallNs() {

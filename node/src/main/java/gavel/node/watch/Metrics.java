@@ -40,6 +40,7 @@ public final class Metrics {
             .classicUpperBounds(0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1)
             .withoutExemplars()
             .register(registry);
+    private final BidMetrics bids = new BidMetrics(registry);
     private byte[] scraped = new byte[0];
     private long scrapedNs = System.nanoTime() - FRESH.toNanos();
 
@@ -49,6 +50,10 @@ public final class Metrics {
         JvmGarbageCollectorMetrics.builder().register(registry);
         gauge("peak_memory_bytes", "The most memory that the process has had resident", Metrics::peakMemoryBytes);
         flag("vector_kernel", "Whether curve arithmetic runs on vector instructions", Group::usesVectors);
+    }
+
+    public BidMetrics bids() {
+        return bids;
     }
 
     public void synced(long tookNs) {

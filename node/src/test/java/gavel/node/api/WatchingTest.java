@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.core.host.Host;
+import gavel.core.host.TickStep;
 import gavel.core.lane.ShardLimits;
+import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
@@ -17,8 +19,14 @@ import gavel.node.watch.Finding;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.Answers;
 import gavel.protocol.api.Status;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,10 +34,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +142,80 @@ class WatchingTest {
         assertThat(roster.config(1).metricsAddress(7443)).hasToString("127.0.0.1:9443");
         assertThat(nodes.getLast().serveMetrics(withMetrics("[::1]:0"))).isPresent();
         assertThatThrownBy(() -> withMetrics("9443")).hasMessageContaining("HOST:PORT");
+    }
+
+    @Test
+    void everyEntryIsCountedOnceByItsAnswer() throws Exception {
+        int port = nodes.getFirst()
+                .serveMetrics(withMetrics(NodeConfig.ANY_LOOPBACK_PORT))
+                .orElseThrow();
+        SecureRandom random = new SecureRandom();
+        SigningKey anna = SigningKey.generate(random);
+        Listing listing =
+                new Listing("day", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
+        Digest auction = listing.id(cluster);
+        try (Network network = new Network(cluster)) {
+            var exchange = network.client().exchange(LocalRoster.EXCHANGE);
+            exchange.order(new Instruction.Enrol(
+                            List.of(new Instruction.Enrolment("anna", anna.verifyingKey(), Optional.empty()))))
+                    .join();
+            exchange.list(listing, List.of(Money.ZERO)).join();
+        }
+        Sealer sealer = new Sealer(cluster, auction);
+        Sealer.Bidder bidder = new Sealer.Bidder(anna, 0);
+        Entries sound = sealer.bids(
+                Collections.nCopies(3, new Sealer.Draft(bidder, 0, Money.ZERO, Money.ZERO, Optional.empty())), random);
+        Entries onNoLot =
+                sealer.bids(List.of(new Sealer.Draft(bidder, 7, Money.ZERO, Money.ZERO, Optional.empty())), random);
+        // A slow machine may turn some away, so the counts are compared with what the client was told.
+        List<Answers.Answer> told = new ArrayList<>();
+        await(
+                "the bids have receipts",
+                () -> submit(Urls.entries(auction), sound, told).stream()
+                        .allMatch(Answers.Acknowledged.class::isInstance));
+        submit(Urls.entries(auction), onNoLot, told);
+
+        Map<String, Double> read = send(HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics")))
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("gavel_"))
+                .map(line -> line.substring("gavel_".length()).split(" "))
+                .collect(Collectors.toMap(parts -> parts[0], parts -> Double.valueOf(parts[1])));
+
+        assertThat(read.get("entries_received_total")).isEqualTo(told.size());
+        assertThat(sum(read, "entries_answered_total")).isEqualTo(told.size());
+        assertThat(read.get("entries_answered_total{answer=\"receipt\"}")).isEqualTo((double)
+                told.stream().filter(Answers.Acknowledged.class::isInstance).count());
+        assertThat(read.get("entries_answered_total{answer=\"unknown_lot\"}")).isOne();
+        assertThat(read.get("entries_answered_total{answer=\"busy\"}")).isEqualTo(sum(read, "busy_entries_total"));
+        assertThat(read.get("batch_entries_sum")).isEqualTo(3);
+        assertThat(List.of(
+                        "receipt_wait_seconds_sum", "ticks_total", "paths_total{path=\"receipts_for_its_own_lane\"}"))
+                .allMatch(name -> read.get(name) > 0);
+        assertThat(TickStep.values())
+                .allMatch(step ->
+                        read.get("tick_step_seconds_sum{step=\"" + step.name().toLowerCase(Locale.ROOT) + "\"}") > 0);
+        assertThat(read.keySet()).noneMatch(name -> name.matches(".*(anna|north|revoked|suspended).*"));
+    }
+
+    private List<Answers.Answer> submit(String path, Entries entries, List<Answers.Answer> told) {
+        HttpRequest request = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, path))
+                .header("accept", Urls.WIRE_TYPE)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(entries.bytes()))
+                .build();
+        byte[] body = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+                .join()
+                .body();
+        List<Answers.Answer> answers = Wire.decode(Answers.class, body).answers();
+        told.addAll(answers);
+        return answers;
+    }
+
+    private static double sum(Map<String, Double> read, String metric) {
+        return read.keySet().stream()
+                .filter(name -> name.startsWith(metric + "{"))
+                .mapToDouble(read::get)
+                .sum();
     }
 
     private NodeConfig withMetrics(String address) {

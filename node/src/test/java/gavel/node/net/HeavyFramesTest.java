@@ -5,6 +5,7 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.Host;
+import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.host.Threshold;
 import gavel.core.message.LogMessage;
@@ -114,7 +115,7 @@ class HeavyFramesTest {
                 host.join().work(Host.Priority.NORMAL, workerIsFree::join, _ -> {});
             });
             DiskStore store = new DiskStore(database, core, Throwable::printStackTrace, _ -> {});
-            host.complete(new ProcessHost(core, workers, receiver, store));
+            host.complete(new ProcessHost(core, workers, receiver, store, Meter.NONE));
             core.start(() -> {});
             Message heavy = new LogMessage.SnapshotPage(1, 1, new byte[HeavyFrames.LIGHT_BYTES + 1]);
             for (int liar : List.of(2, 3)) {

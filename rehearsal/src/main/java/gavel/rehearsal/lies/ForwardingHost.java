@@ -1,6 +1,7 @@
 package gavel.rehearsal.lies;
 
 import gavel.core.host.Host;
+import gavel.core.host.Meter;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
 import java.time.Duration;
@@ -24,6 +25,11 @@ public abstract class ForwardingHost implements Host {
     @Override
     public void after(Duration delay, Runnable action) {
         host.after(delay, action);
+    }
+
+    @Override
+    public Meter meter() {
+        return host.meter();
     }
 
     @Override

@@ -1,0 +1,31 @@
+package gavel.core.host;
+
+/** Why an entry is refused as {@code busy}. The client is told only that, and the {@link Meter} the cause. */
+public enum Busy {
+    /** Its client would wait only so long, and receipts take longer now. */
+    TOO_SLOW_FOR_CLIENT,
+    /** Too many entries are on their way from the port to the core's thread. */
+    PORT_QUEUE,
+    /** Too many entries wait for their check. */
+    CHECK_QUEUE,
+    /** It has waited too long for its check. */
+    CHECK_WAIT,
+    /** It has waited too long for a batch. */
+    BATCH_WAIT,
+    /** Its sender's entries were mostly checked in vain, and the checks for such senders are used up. */
+    SUSPECT,
+    /** The lane's oldest batch has waited too long for its receipts. */
+    LANE_STALLED,
+    /** The disk does not answer. */
+    DISK_STALLED,
+    /** This validator's lanes have no room left for anyone. */
+    LANE_FULL,
+    /** Its account has used its part of that room. */
+    ACCOUNT_ROOM,
+    /** Its account is near its limit, and what other validators have taken is not counted yet. */
+    UNCOUNTED,
+    /** It was to be refused for another reason, which a quorum did not confirm in time. */
+    UNCONFIRMED_REFUSAL,
+    /** It came after the close, and too many others wait for the cut or for a search of the rows. */
+    LATE_QUEUE
+}
