@@ -9,7 +9,7 @@ hold the bids, so it was written anew.
 
 Everything known of a listing is a set of facts: entries, receipts, refusals and rows. Their sum does not depend on order or repetition.
 A view is a pure function of those sets, a plan of a view and a request, and a verdict of the plan and the next view. Only `Command`
-does things in sequence. The pure parts are tested without a cluster, 85 cases in about 5 s.
+does things in sequence. The pure parts are tested without a cluster, 88 cases in about 5 s.
 
 ### The folder
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Finishes lines' last words. One that counts is sent again, and any other is copied into the present listing. */
 final class Carrying {
@@ -24,7 +25,7 @@ final class Carrying {
 
     private final Planner planner;
     private final View view;
-    private final Map<String, Boolean> hasNewLine = new HashMap<>();
+    private final Map<String, Boolean> hasNewBid = new HashMap<>();
 
     Carrying(Planner planner) {
         this.planner = planner;
@@ -82,6 +83,7 @@ final class Carrying {
         }
         if (word.amount.isPresent()) {
             Money amount = word.amount.get();
+            planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
             obstacle = obstacle.or(() -> Planner.uncovered(amount, Optional.of(planner.depositAfter(word))));
             planner.outOfRange(lot, amount, where).ifPresent(slips::add);
         }
@@ -104,10 +106,11 @@ final class Carrying {
             return;
         }
         Revision revision = Revision.copyOf(word.precedence.revision());
-        if (line.suspect().equals(Optional.of(word))) {
-            // A thief may have dated it so far ahead that the trader could never change it.
-            Revision now = planner.setting.timing().revision();
-            revision = Planner.above(line, new Revision(Math.min(revision.value(), now.value())));
+        if (view.hasOldKey(word)) {
+            // A thief may have dated the line so far ahead that the trader could never change it.
+            revision = new Revision(Math.min(
+                    revision.value(), planner.setting.timing().revision().value()));
+            revision = line.suspect().equals(Optional.of(word)) ? planner.above(line, revision) : revision;
         }
         planner.send(new Draft(
                 line.id(),
@@ -125,19 +128,25 @@ final class Carrying {
     }
 
     /** A machine that has only the new key cannot tell which lines the old one gave to further bids. */
-    private boolean hasNewLine(String lot) {
-        return view.on(lot).stream().anyMatch(line -> line.all().stream().noneMatch(view::hasOldKey));
+    private boolean hasNewBid(String lot) {
+        return view.on(lot).stream().anyMatch(line -> {
+            Set<Long> copied = line.all().stream()
+                    .filter(view::hasOldKey)
+                    .map(word -> word.precedence.revision())
+                    .collect(Collectors.toSet());
+            return line.all().stream()
+                    .anyMatch(word -> !word.isWithdrawal()
+                            && !view.hasOldKey(word)
+                            && !copied.contains(word.precedence.revision()));
+        });
     }
 
     private void again(LineView line, Word last, Set<LineId> leftOut) {
         Check check = check(line, last, UnaryOperator.identity());
         List<Slip> slips = new ArrayList<>(check.slips());
-        if (!view.counts(last) && !last.isWithdrawal()) {
-            planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
-        }
         if (last.amount.isPresent()
                 && view.hasOldKey(last)
-                && hasNewLine.computeIfAbsent(line.id().lot(), this::hasNewLine)) {
+                && hasNewBid.computeIfAbsent(line.id().lot(), this::hasNewBid)) {
             slips.add(Planner.slip(
                     Slip.Kind.FURTHER,
                     last.slot.toString(),

@@ -108,6 +108,9 @@ final class OwnAuction {
         reading.refusal()
                 .ifPresent(refusal ->
                         alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));
+        if (view.isOpen() && view.present().all().isEmpty() && hasOldBids()) {
+            alerts.add("the bids in the cancelled listing from before 4.0.0 are not carried over: send them anew");
+        }
         List<String> notes = new ArrayList<>(unwritten);
         if (view.present().unshown() > 0) {
             (info().hasEnded() ? notes : alerts)
@@ -121,6 +124,13 @@ final class OwnAuction {
         Optional<String> doubt =
                 reading.shortfall().filter(it -> !it.isRefusal()).map(ClusterException::getMessage);
         return new Caveats(doubt, excess, alerts, notes);
+    }
+
+    private boolean hasOldBids() {
+        return trader.catalogue.lineage(id).stream()
+                .filter(listing -> !listing.id().equals(id))
+                .map(listing -> trader.stores.of(listing.id()).words())
+                .anyMatch(words -> words.isOld() && (!words.all().isEmpty() || words.unshown() > 0));
     }
 
     private Funds funds(Survey.Reading reading, Optional<Digest> wanted) {

@@ -67,6 +67,9 @@ final class Placing {
         /** The lines that rows of this request have. */
         private final Set<Line> taken = new HashSet<>();
 
+        /** Those of them that get a new word. */
+        private final Set<Line> rewritten = new HashSet<>();
+
         private final Map<Said, Set<LineView>> everSaid = new HashMap<>();
         private final Map<Map.Entry<Twins, Optional<Money>>, Iterator<LineView>> unmatched = new HashMap<>();
         private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
@@ -115,7 +118,7 @@ final class Placing {
             if (!taken.add(line.id().line())) {
                 planner.mistake(
                         wish.row(), wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
-            } else if (thatHaveHad(wish, Optional.empty()).anyMatch(lines -> lines.contains(line))) {
+            } else if (hasHad(line, wish)) {
                 repeat(row, line);
             } else {
                 seal(row, line, List.of(), List.of());
@@ -136,8 +139,18 @@ final class Placing {
                             .iterator());
             while (lines.hasNext()) {
                 LineView line = lines.next();
-                if (!numbered.contains(line.id().line()) && matched.add(Map.entry(twins(wish), line))) {
+                if (rewritten.contains(line.id().line())
+                        || numbered.contains(line.id().line())) {
+                    continue;
+                }
+                if (hasHad(line, wish) && matched.add(Map.entry(twins(wish), line))) {
                     repeat(row, line);
+                    return true;
+                }
+                // A void word of another folder's is no repeat, but the bid keeps its line for the folder that knows
+                // it.
+                if (!line.hasPresentKey() && taken.add(line.id().line())) {
+                    seal(row, line, List.of(), List.of());
                     return true;
                 }
             }
@@ -158,10 +171,6 @@ final class Placing {
                 // The row is the trader's own word. Only one that differs may undo what the trader meant.
                 boolean same = says(suspect.get(), wish);
                 seal(row, line, List.of(), same ? List.of() : List.of(Carrying.oldKey(suspect.get(), where)));
-                return;
-            }
-            if (line.top().isEmpty()) {
-                seal(row, line, List.of(), List.of());
                 return;
             }
             Word top = line.top().orElseThrow();
@@ -290,6 +299,7 @@ final class Placing {
         private void seal(int row, LineView line, List<OwnBid> beside, List<Slip> known) {
             Wish wish = wishes.get(row);
             Money amount = wish.amount();
+            rewritten.add(line.id().line());
             Optional<Money> deposit = wish.deposit().or(() -> planner.standardDeposit(planner.setting.terms(), lot));
             Optional<String> uncovered = Planner.uncovered(amount, deposit);
             if (uncovered.isPresent()) {
@@ -311,6 +321,10 @@ final class Placing {
             Step step = Planner.step(
                     Action.PLACE, line, wish.reference(), Optional.of(amount), deposit.orElseThrow(), slips);
             steps.put(row, step.placedBeside(beside, line.isLive()));
+        }
+
+        private boolean hasHad(LineView line, Wish wish) {
+            return line.all().stream().anyMatch(word -> (word.isOwn() || !word.isVoided()) && says(word, wish));
         }
 
         private boolean says(Word word, Wish wish) {

@@ -131,10 +131,13 @@ final class Planner {
     }
 
     /** Only a thief would use the highest revision. A withdrawal still overrides it. */
-    static Revision above(LineView line, Revision revision) {
+    Revision above(LineView line, Revision revision) {
         return revision.above(Math.min(
                 Revision.MOST - 1,
-                line.top().map(top -> top.precedence.revision()).orElse(0L)));
+                line.top()
+                        .filter(top -> !view.isRevoked(top))
+                        .map(top -> top.precedence.revision())
+                        .orElse(0L)));
     }
 
     long mark(String lot, String reference) {

@@ -87,10 +87,15 @@ final class View {
         return key.map(taken -> !taken.equals(word.entry.key(0))).orElseGet(word::isVoided);
     }
 
+    /** Whether a revocation has ended its key. Every word under the new key is then later, whatever the revisions. */
+    boolean isRevoked(Word word) {
+        return listings.stream().anyMatch(listing -> !listing.voided().isEmpty()) && hasOldKey(word);
+    }
+
     /** Lowest first. Words that count are in the tally's order, and a copy is above the word that it carries over. */
     Comparator<Word> order() {
-        return Comparator.<Word, Precedence>comparing(
-                        word -> new Precedence(word.precedence.revision(), word.isWithdrawal(), Digest.ZERO))
+        return Comparator.<Word, Boolean>comparing(word -> !isRevoked(word))
+                .thenComparing(word -> new Precedence(word.precedence.revision(), word.isWithdrawal(), Digest.ZERO))
                 .thenComparingInt(word -> listings.indexOf(word.listing))
                 .thenComparing(this::counts)
                 .thenComparing(word -> word.precedence);

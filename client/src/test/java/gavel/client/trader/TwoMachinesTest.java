@@ -13,9 +13,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.lane.Rank;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -357,6 +360,54 @@ class TwoMachinesTest {
         assertThat(main.plan(replace("north", 190), Consent.NONE).unallowed())
                 .extracting(Slip::kind)
                 .containsExactly(Slip.Kind.OLD_KEY);
+    }
+
+    @Test
+    void afterARevocationEachRowOfAFileIsPlacedThoughOneLineHasHadThemAll() {
+        Machine both = auction.machine();
+        main.send(place("north", 100));
+        main.send(replace("north", 120));
+        auction.revokeKey();
+        both.keys.add(auction.key);
+        both.send(place("north", 100, 120));
+        assertThat(auction.standing()).containsExactly("north 100", "north 120");
+    }
+
+    @Test
+    void placingAgainAddsNoOldAmountBesideOneThatTheNewKeyCorrected() {
+        main.send(place(wish("south", 100, "b"), wish("south", 190, "c")));
+        main.send(withdraw("b"));
+        auction.revokeKey();
+        main.keys.add(auction.key);
+        auction.machine().send(place(wish("south", 110, "c")));
+        main.send(again());
+        assertThat(auction.standing()).containsExactly("south 110");
+    }
+
+    @Test
+    void aThiefsHighestRevisionDoesNotOutliveTheRevocation() {
+        Machine thief = auction.machine();
+        Setting setting = thief.setting(Way.CONFIRMED);
+        Draft last = new Draft(
+                new LineId("north", Line.FIRST),
+                new Revision(Revision.MOST),
+                0,
+                Optional.of(money(399)),
+                money(500),
+                "",
+                0,
+                true);
+        thief.carryOut(
+                Way.CONFIRMED,
+                setting,
+                new Planner.Planned(List.of(), List.of(), List.of(), List.of(last), List.of(), Map.of()));
+        main.send(withdraw("north"));
+        auction.revokeKey();
+        main.keys.add(auction.key);
+        main.send(again());
+        main.send(place("north", 55));
+        assertThat(verdicts(main.send(replace("north", 50)))).containsExactly(Verdict.DONE);
+        assertThat(auction.standing()).containsExactly("north 50");
     }
 
     @Test
