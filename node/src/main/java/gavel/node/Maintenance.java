@@ -13,6 +13,7 @@ import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Presence;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
@@ -20,6 +21,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The store of a process that is stopped, for moving auctions to an archive and back. */
 public final class Maintenance implements AutoCloseable {
@@ -41,10 +45,14 @@ public final class Maintenance implements AutoCloseable {
         this.archive = new Archive(database, DataFolder.Owner.of(cluster, self));
     }
 
-    /** The auctions that have ended and are not archived, oldest first. */
+    /** The auctions that have ended and are not archived, oldest first. It leaves out those that traders still need. */
     public List<Ended> archivable() {
-        return ledger().ended().stream()
-                .filter(ended -> !archive.holds(ended.id()))
+        Ledger ledger = ledger();
+        Set<Ended> needed = ledger.unsettled().stream()
+                .flatMap(auction -> postponedTo(auction, ledger))
+                .collect(Collectors.toSet());
+        return ledger.ended().stream()
+                .filter(ended -> !archive.holds(ended.id()) && !needed.contains(ended))
                 .toList();
     }
 
@@ -92,6 +100,13 @@ public final class Maintenance implements AutoCloseable {
 
     private Ledger ledger() {
         return new LogArchive(store).ledger(cluster);
+    }
+
+    /** The cancelled listings whose bids and withdrawals traders carry over into this one. */
+    private static Stream<Ended> postponedTo(Auction auction, Ledger ledger) {
+        return ledger.ended().reversed().stream()
+                .filter(ended -> ended.name().equals(auction.listing().name()))
+                .takeWhile(ended -> ended.stage() == Stage.CANCELLED && ledger.hadLines(ended));
     }
 
     /** Whether the store has all of an ended auction, which one that is still refilling may not. */

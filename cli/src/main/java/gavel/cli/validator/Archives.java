@@ -64,7 +64,7 @@ final class Archives {
             print(moved, out -> {
                 moved.forEach(one -> out.println(one.name() + " is now in " + one.file()));
                 if (moved.isEmpty()) {
-                    out.println("Nothing to move: the store has no more than " + keep + " ended auctions.");
+                    out.println("Nothing to move: the store has no more than " + keep + " ended auctions that may go.");
                 }
             });
             return Exit.OK;
