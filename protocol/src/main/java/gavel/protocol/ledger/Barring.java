@@ -9,12 +9,12 @@ import java.util.function.Predicate;
 
 /** Judges one suspension or revocation: which unsettled auctions it reaches, and what it voids there. */
 final class Barring {
-    private final Ledger ledger;
+    private final Auctions auctions;
     private final Accounts accounts;
     private final long issuedNs;
 
-    Barring(Ledger ledger, Accounts accounts, long issuedNs) {
-        this.ledger = ledger;
+    Barring(Auctions auctions, Accounts accounts, long issuedNs) {
+        this.auctions = auctions;
         this.accounts = accounts;
         this.issuedNs = issuedNs;
     }
@@ -44,7 +44,7 @@ final class Barring {
         List<Digest> voided = new ArrayList<>();
         List<Digest> reached = new ArrayList<>();
         List<Digest> missed = new ArrayList<>();
-        for (Auction auction : ledger.unsettled()) {
+        for (Auction auction : auctions.unsettled()) {
             // An account that was enrolled after the close entry has no part in the auction.
             if (account >= auction.bidders().count()
                     || isInForce.test(auction.bidders().keys(account))) {
@@ -68,6 +68,6 @@ final class Barring {
      */
     private boolean isInTime(Auction auction) {
         long closeNs = auction.listing().closeNs();
-        return auction.hasLines() && issuedNs < closeNs && !ledger.hasCutAnAuction(other -> other == closeNs);
+        return auction.hasLines() && issuedNs < closeNs && !auctions.hasCutOne(other -> other == closeNs);
     }
 }

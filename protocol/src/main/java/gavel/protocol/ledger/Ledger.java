@@ -1,26 +1,16 @@
 package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
-import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
-import gavel.protocol.Roster;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +32,11 @@ public final class Ledger {
     private final Payouts payouts;
     private final Succession succession;
     private final OrderMemory orders = new OrderMemory();
-    private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
-    private final Map<Digest, Ended> ended = new HashMap<>();
-    private final List<Ended> endedInOrder = new ArrayList<>();
+    private final Auctions auctions;
+    private final OrderRules rules;
     private long height;
     private long checkpointHeight;
     private long upgradedAt;
-    private long linesAt;
     private @Nullable Auction lastSettled;
     private @Nullable Judged judged;
 
@@ -57,6 +45,8 @@ public final class Ledger {
         this.accounts = new Accounts(cluster);
         this.payouts = new Payouts(accounts, () -> upgradedAt > 0);
         this.succession = new Succession(cluster);
+        this.auctions = new Auctions(accounts, () -> upgradedAt);
+        this.rules = new OrderRules(this, cluster, accounts, auctions, payouts, succession, orders);
     }
 
     /** How many blocks it has applied. */
@@ -79,41 +69,41 @@ public final class Ledger {
 
     /** In the order listed. */
     public Collection<Auction> unsettled() {
-        return List.copyOf(unsettled.values());
+        return List.copyOf(auctions.unsettled());
     }
 
     /** An unsettled auction. */
     public Optional<Auction> auction(Digest id) {
-        return Optional.ofNullable(unsettled.get(id));
+        return auctions.unsettled(id);
     }
 
     public Optional<Ended> ended(Digest id) {
-        return Optional.ofNullable(ended.get(id));
+        return auctions.ended(id);
     }
 
     /** In the order in which they ended. */
     public List<Ended> ended() {
-        return List.copyOf(endedInOrder);
+        return List.copyOf(auctions.ended());
     }
 
     /** By its place in that order, from 0. */
     public Ended ended(int place) {
-        return endedInOrder.get(place);
+        return auctions.ended().get(place);
     }
 
     public int endedCount() {
-        return endedInOrder.size();
+        return auctions.ended().size();
     }
 
     /** {@link Auction#hasLines} for one that has ended. */
     public boolean hadLines(Ended auction) {
-        return isSince(linesAt, auction.listedAt());
+        return auctions.hasLines(auction.listedAt());
     }
 
     /** An account's keys in an auction that is unsettled or has ended. */
     public AuctionKeys keys(Account account, Digest auction) {
         Account.Terms listed =
-                account.terms().size() == 1 ? account.terms().getFirst() : account.termsIn(number(auction));
+                account.terms().size() == 1 ? account.terms().getFirst() : account.termsIn(auctions.number(auction));
         return AuctionKeys.of(
                 listed, accounts.bars().of(accounts.number(account.name()).orElseThrow()), auction);
     }
@@ -125,15 +115,7 @@ public final class Ledger {
 
     /** Whether an auction that closes after this time has a cut, or is settled. */
     public boolean hasCutAnAuctionAfter(long timeNs) {
-        return hasCutAnAuction(closeNs -> closeNs > timeNs);
-    }
-
-    boolean hasCutAnAuction(LongPredicate closeNs) {
-        return unsettled.values().stream()
-                        .anyMatch(auction -> auction.hasCuts()
-                                && closeNs.test(auction.listing().closeNs()))
-                || endedInOrder.stream()
-                        .anyMatch(over -> over.stage() == Stage.SETTLED && closeNs.test(over.closeNs()));
+        return auctions.hasCutOne(closeNs -> closeNs > timeNs);
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */
@@ -230,7 +212,7 @@ public final class Ledger {
         return command instanceof Command.Close close
                 && is(
                         close.auction(),
-                        auction -> unsettled.values().stream()
+                        auction -> auctions.unsettled().stream()
                                 .anyMatch(other -> other.number() < auction.number()
                                         && other.listing().closeNs()
                                                 == auction.listing().closeNs()
@@ -253,13 +235,13 @@ public final class Ledger {
             }
             judged = null;
         }
-        for (Auction auction : unsettled.values()) {
-            if (!anyClosed()) {
+        for (Auction auction : auctions.unsettled()) {
+            if (!auctions.anyClosed()) {
                 auction.closeIfCut(cluster.shards(), height, accounts);
             }
             auction.unlockIfHeld(cluster.shards(), height);
         }
-        if ((settled && !anyClosed()) || successor().isPresent()) {
+        if ((settled && !auctions.anyClosed()) || successor().isPresent()) {
             checkpointHeight = height;
         }
     }
@@ -273,13 +255,13 @@ public final class Ledger {
                 ? Optional.empty()
                 : Optional.of(new Snapshot.Upgrade(upgradedAt, orders.topics(), payouts.keeping()));
         Optional<Snapshot.Lines> lines = Optional.of(
-                        new Snapshot.Lines(linesAt, accounts.bars().all(), succession.isRecalled()))
+                        new Snapshot.Lines(auctions.linesAt(), accounts.bars().all(), succession.isRecalled()))
                 .filter(kept -> !kept.isEmpty());
         return new Snapshot(
                 Snapshot.version(payouts(), upgrade, succession.names(), lines),
                 height,
                 accounts.all(),
-                unsettled.values().stream().map(Auction::image).toList(),
+                auctions.unsettled().stream().map(Auction::image).toList(),
                 ended(),
                 orders.image(),
                 predecessor(),
@@ -307,19 +289,13 @@ public final class Ledger {
         lastSettled = null;
         snapshot.accounts().forEach(accounts::put);
         upgradedAt = snapshot.upgrade().map(Snapshot.Upgrade::height).orElse(0L);
-        linesAt = snapshot.lines().map(Snapshot.Lines::height).orElse(0L);
         snapshot.lines().ifPresent(lines -> accounts.bars().restore(lines.bars()));
         snapshot.lines().filter(Snapshot.Lines::recalled).ifPresent(_ -> succession.markRecalled());
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
         succession.restore(snapshot.predecessor(), snapshot.successor());
         succession.restoreNames(snapshot.inheritedNames().stream());
-        snapshot.ended().forEach(this::record);
-        for (Snapshot.OpenAuction open : snapshot.open()) {
-            unsettled
-                    .computeIfAbsent(open.id(), id -> newAuction(id, open.number(), open.listedAt(), open.terms()))
-                    .restore(open);
-        }
+        auctions.restore(snapshot);
     }
 
     private void apply(Command command) {
@@ -348,7 +324,7 @@ public final class Ledger {
     private Ruling ruling(Order order) {
         if (judged == null || !judged.order().equals(order)) {
             try {
-                Ruling ruling = rule(order);
+                Ruling ruling = rules.rule(order);
                 // Of two attempts that cross, the second is told that the thing is done.
                 RefusedException.unless(ruling.outcome().isRepeat() || !orders.isOvertaken(order), Refusal.TOO_OLD, "");
                 judged = new Judged(order, ruling);
@@ -357,133 +333,6 @@ public final class Ledger {
             }
         }
         return judged.ruling();
-    }
-
-    private Ruling rule(Order order) {
-        Instruction instruction = order.instruction();
-        RefusedException.unless(
-                !succession.awaitsInheritance()
-                        || instruction instanceof Instruction.Inherit
-                        || instruction instanceof Instruction.InheritV1,
-                Refusal.NOT_INHERITED,
-                "");
-        AccountOrders draft = new AccountOrders(accounts, listings());
-        Barring barring = new Barring(this, accounts, order.issuedNs());
-        return switch (instruction) {
-            case Instruction.Enrol(var rows) -> draft.enrol(rows);
-            case Instruction.Credit(String reference, var rows) ->
-                orders.once(reference, instruction, () -> draft.credit(rows));
-            // Both forms are one order to its reference, so a repeat across an upgrade is still a repeat.
-            case Instruction.PayOut(String reference, var rows) ->
-                orders.once(
-                        reference,
-                        new Instruction.PayOutV1(reference, rows),
-                        () -> Ruling.applied(() -> payouts.order(reference, rows, listings(), unsettled.isEmpty()))
-                                .and(draft.payOut(rows, firstUnsettled()).effect()));
-            case Instruction.PayOutV1(String reference, var rows) ->
-                orders.once(reference, instruction, () -> draft.payOut(rows, firstUnsettled()));
-            case Instruction.Suspend(String account, boolean suspended) ->
-                suspended ? barring.suspend(account, draft.suspend(account, true)) : draft.suspend(account, false);
-            case Instruction.SuspendV1(String account, boolean suspended) -> draft.suspend(account, suspended);
-            case Instruction.Revoke(String account, VerifyingKey key) ->
-                barring.revoke(account, key, draft.changeKey(account, key));
-            case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
-            case Instruction.ListAuction terms -> list(terms, true);
-            case Instruction.ListAuctionV1 old -> list(old.current(), false);
-            case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
-            case Instruction.Drop _ -> Ruling.applied(() -> {});
-            case Instruction.HandOver(Roster next, ThresholdKey key) -> {
-                RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
-                yield handOver(next, key);
-            }
-            case Instruction.HandOverV1(var next, ThresholdKey key) -> handOver(next.roster(), key);
-            case Instruction.Recall(var auctions) -> succession.recall(auctions);
-            case Instruction.RecallV1 old -> succession.recallV1(old.auctions());
-            case Instruction.Inherit page -> inherit(page, draft);
-            case Instruction.InheritV1 page -> inherit(page.current(), draft);
-        };
-    }
-
-    private Ruling handOver(Roster next, ThresholdKey key) {
-        if (!unsettled.isEmpty()) {
-            throw new RefusedException(
-                    Refusal.UNSETTLED_AUCTION, name(unsettled.firstEntry().getValue()));
-        }
-        return succession.handOver(next, key);
-    }
-
-    private Ruling inherit(Instruction.Inherit order, AccountOrders draft) {
-        return succession.inherit(
-                order,
-                last -> draft.inherit(last.accounts()).and(() -> {
-                    last.orders().references().forEach(orders::use);
-                    last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
-                    last.lines().filter(Snapshot.Lines::hasAllNames).ifPresent(_ -> succession.markRecalled());
-                    if (upgradedAt > 0) {
-                        succession.restoreNames(Stream.concat(
-                                last.inheritedNames().stream(),
-                                last.ended().stream().map(Ended::name)));
-                    }
-                    payouts.restore(
-                            last.payouts().stream()
-                                    .filter(payout -> !payout.waits())
-                                    .toList(),
-                            last.upgrade().map(Snapshot.Upgrade::payouts));
-                }));
-    }
-
-    private Ruling list(Instruction.ListAuction terms, boolean hasLines) {
-        Digest id = terms.listing().id(cluster);
-        String name = terms.listing().name();
-        if (unsettled.containsKey(id)) {
-            return Ruling.REPEATED;
-        }
-        RefusedException.unless(hasLines || linesAt == 0, Refusal.RETIRED, name);
-        // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
-        RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
-        RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);
-        RefusedException.unless(!ended.containsKey(id), Refusal.AUCTION_ENDED, name);
-        RefusedException.unless(
-                unsettled.values().stream().noneMatch(other -> name(other).equals(name)), Refusal.NAME_TAKEN, name);
-        RefusedException.unless(unsettled.size() < MAX_UNSETTLED, Refusal.TOO_MANY_AUCTIONS, name);
-        RefusedException.unless(listings() < MAX_AUCTIONS, Refusal.LEDGER_FULL, name);
-        return new Ruling(new Outcome.Listed(id), () -> {
-            linesAt = hasLines && linesAt == 0 ? height : linesAt;
-            unsettled.put(id, newAuction(id, listings(), height, terms));
-        });
-    }
-
-    private Auction newAuction(Digest id, int number, long listedAt, Instruction.ListAuction terms) {
-        return new Auction(
-                id, number, listedAt, isSince(upgradedAt, listedAt), isSince(linesAt, listedAt), terms, accounts);
-    }
-
-    /** @param start the height at which a release's rules started, or 0 if they have not */
-    private static boolean isSince(long start, long listedAt) {
-        return start > 0 && listedAt >= start;
-    }
-
-    /** A listing has a block to itself, so heights give the order listed. */
-    private int number(Digest id) {
-        return auction(id).map(Auction::number).orElseGet(() -> {
-            long listedAt = ended(id).orElseThrow().listedAt();
-            return (int) LongStream.concat(
-                            endedInOrder.stream().mapToLong(Ended::listedAt),
-                            unsettled.values().stream().mapToLong(Auction::listedAt))
-                    .filter(other -> other < listedAt)
-                    .count();
-        });
-    }
-
-    private Ruling cancel(Digest id, String reason) {
-        Ended over = ended.get(id);
-        if (over != null) {
-            RefusedException.unless(over.cancelled().isPresent(), Refusal.PAST_CLOSE_ENTRY, over.name());
-            return Ruling.REPEATED;
-        }
-        Auction auction = auction(id).orElseThrow(() -> new RefusedException(Refusal.UNKNOWN_AUCTION, id.toString()));
-        RefusedException.unless(auction.stage() == Stage.OPEN, Refusal.PAST_CLOSE_ENTRY, name(auction));
-        return new Ruling(new Outcome.Cancelled(id, reason), () -> end(auction, Optional.of(reason)));
     }
 
     private void settle(Auction auction, CertifiedResult result) {
@@ -497,9 +346,9 @@ public final class Ledger {
         end(auction, Optional.empty());
     }
 
-    private void end(Auction auction, Optional<String> cancelled) {
+    void end(Auction auction, Optional<String> cancelled) {
         Listing listing = auction.listing();
-        record(new Ended(
+        auctions.record(new Ended(
                 auction.id(),
                 listing.name(),
                 listing.closeNs(),
@@ -508,32 +357,7 @@ public final class Ledger {
                 checkpointHeight,
                 height,
                 cancelled));
-        payouts.payDue(firstUnsettled());
-    }
-
-    private void record(Ended end) {
-        if (ended.put(end.id(), end) == null) {
-            endedInOrder.add(end);
-        }
-        Auction auction = unsettled.remove(end.id());
-        if (auction != null) {
-            auction.end(end);
-        }
-    }
-
-    /** How many auctions have been listed, and so the number of the next. */
-    private int listings() {
-        return unsettled.size() + ended.size();
-    }
-
-    private int firstUnsettled() {
-        return unsettled.isEmpty()
-                ? listings()
-                : unsettled.firstEntry().getValue().number();
-    }
-
-    private boolean anyClosed() {
-        return unsettled.values().stream().anyMatch(auction -> auction.stage() != Stage.OPEN);
+        payouts.payDue(auctions.firstUnsettled());
     }
 
     private boolean is(Digest id, Predicate<Auction> condition) {
@@ -542,9 +366,5 @@ public final class Ledger {
 
     private Auction get(Digest id) {
         return auction(id).orElseThrow();
-    }
-
-    private static String name(Auction auction) {
-        return auction.listing().name();
     }
 }

@@ -393,7 +393,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
                     .in(
                             "protocol.ledger.Barring",
-                            "ledger.hasCutAnAuction(other -> other == closeNs)",
+                            "auctions.hasCutOne(other -> other == closeNs)",
                             "auction.hasCuts()"));
 
     /** The days to search. Those of 14 of 21 or with several shards cost many times as much, and are left out. */

@@ -1,0 +1,128 @@
+package gavel.protocol.ledger;
+
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/** Every auction that a ledger has listed: whole while it is unsettled, and as a short record once it has ended. */
+final class Auctions {
+    private final Accounts accounts;
+    private final LongSupplier upgradedAt;
+    private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
+    private final Map<Digest, Ended> ended = new HashMap<>();
+    private final List<Ended> endedInOrder = new ArrayList<>();
+    private long linesAt;
+
+    /** @param upgradedAt gives {@link Ledger#upgradedAt} */
+    Auctions(Accounts accounts, LongSupplier upgradedAt) {
+        this.accounts = accounts;
+        this.upgradedAt = upgradedAt;
+    }
+
+    /** A view, in the order listed. */
+    SequencedCollection<Auction> unsettled() {
+        return unsettled.sequencedValues();
+    }
+
+    Optional<Auction> unsettled(Digest id) {
+        return Optional.ofNullable(unsettled.get(id));
+    }
+
+    /** A view, in the order in which they ended. */
+    List<Ended> ended() {
+        return Collections.unmodifiableList(endedInOrder);
+    }
+
+    Optional<Ended> ended(Digest id) {
+        return Optional.ofNullable(ended.get(id));
+    }
+
+    /** The height of the first listing whose bids are lines, or 0. */
+    long linesAt() {
+        return linesAt;
+    }
+
+    boolean hasLines(long listedAt) {
+        return isSince(linesAt, listedAt);
+    }
+
+    /** Whether an auction with such a close has a cut, or is settled. */
+    boolean hasCutOne(LongPredicate closeNs) {
+        return unsettled.values().stream()
+                        .anyMatch(auction -> auction.hasCuts()
+                                && closeNs.test(auction.listing().closeNs()))
+                || endedInOrder.stream()
+                        .anyMatch(over -> over.stage() == Stage.SETTLED && closeNs.test(over.closeNs()));
+    }
+
+    /** A listing has a block to itself, so heights give the order listed. */
+    int number(Digest id) {
+        return unsettled(id).map(Auction::number).orElseGet(() -> {
+            long listedAt = ended(id).orElseThrow().listedAt();
+            return (int) LongStream.concat(
+                            endedInOrder.stream().mapToLong(Ended::listedAt),
+                            unsettled.values().stream().mapToLong(Auction::listedAt))
+                    .filter(other -> other < listedAt)
+                    .count();
+        });
+    }
+
+    void list(Digest id, long height, Instruction.ListAuction terms, boolean hasLines) {
+        linesAt = hasLines && linesAt == 0 ? height : linesAt;
+        unsettled.put(id, newAuction(id, count(), height, terms));
+    }
+
+    /** Auctions already handed out follow the jump. */
+    void restore(Snapshot snapshot) {
+        linesAt = snapshot.lines().map(Snapshot.Lines::height).orElse(0L);
+        snapshot.ended().forEach(this::record);
+        for (Snapshot.OpenAuction open : snapshot.open()) {
+            unsettled
+                    .computeIfAbsent(open.id(), id -> newAuction(id, open.number(), open.listedAt(), open.terms()))
+                    .restore(open);
+        }
+    }
+
+    void record(Ended end) {
+        if (ended.put(end.id(), end) == null) {
+            endedInOrder.add(end);
+        }
+        Auction auction = unsettled.remove(end.id());
+        if (auction != null) {
+            auction.end(end);
+        }
+    }
+
+    /** How many auctions have been listed, and so the number of the next. */
+    int count() {
+        return unsettled.size() + ended.size();
+    }
+
+    int firstUnsettled() {
+        return unsettled.isEmpty() ? count() : unsettled.firstEntry().getValue().number();
+    }
+
+    boolean anyClosed() {
+        return unsettled.values().stream().anyMatch(auction -> auction.stage() != Stage.OPEN);
+    }
+
+    private Auction newAuction(Digest id, int number, long listedAt, Instruction.ListAuction terms) {
+        return new Auction(
+                id, number, listedAt, isSince(upgradedAt.getAsLong(), listedAt), hasLines(listedAt), terms, accounts);
+    }
+
+    /** @param start the height at which a release's rules started, or 0 if they have not */
+    private static boolean isSince(long start, long listedAt) {
+        return start > 0 && listedAt >= start;
+    }
+}

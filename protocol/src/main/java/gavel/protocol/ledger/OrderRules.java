@@ -1,0 +1,150 @@
+package gavel.protocol.ledger;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.crypto.tdh2.ThresholdKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.wire.Digest;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What each of the exchange's orders would do to a ledger as it is now. Nothing changes until a ruling's effect is run. */
+final class OrderRules {
+    private final Ledger ledger;
+    private final Cluster cluster;
+    private final Accounts accounts;
+    private final Auctions auctions;
+    private final Payouts payouts;
+    private final Succession succession;
+    private final OrderMemory orders;
+
+    OrderRules(
+            Ledger ledger,
+            Cluster cluster,
+            Accounts accounts,
+            Auctions auctions,
+            Payouts payouts,
+            Succession succession,
+            OrderMemory orders) {
+        this.ledger = ledger;
+        this.cluster = cluster;
+        this.accounts = accounts;
+        this.auctions = auctions;
+        this.payouts = payouts;
+        this.succession = succession;
+        this.orders = orders;
+    }
+
+    /** @throws RefusedException if the order is to be refused */
+    Ruling rule(Order order) {
+        Instruction instruction = order.instruction();
+        RefusedException.unless(
+                !succession.awaitsInheritance()
+                        || instruction instanceof Instruction.Inherit
+                        || instruction instanceof Instruction.InheritV1,
+                Refusal.NOT_INHERITED,
+                "");
+        AccountOrders draft = new AccountOrders(accounts, auctions.count());
+        Barring barring = new Barring(auctions, accounts, order.issuedNs());
+        return switch (instruction) {
+            case Instruction.Enrol(var rows) -> draft.enrol(rows);
+            case Instruction.Credit(String reference, var rows) ->
+                orders.once(reference, instruction, () -> draft.credit(rows));
+            // Both forms are one order to its reference, so a repeat across an upgrade is still a repeat.
+            case Instruction.PayOut(String reference, var rows) ->
+                orders.once(
+                        reference,
+                        new Instruction.PayOutV1(reference, rows),
+                        () -> Ruling.applied(() -> payouts.order(
+                                        reference,
+                                        rows,
+                                        auctions.count(),
+                                        auctions.unsettled().isEmpty()))
+                                .and(draft.payOut(rows, auctions.firstUnsettled())
+                                        .effect()));
+            case Instruction.PayOutV1(String reference, var rows) ->
+                orders.once(reference, instruction, () -> draft.payOut(rows, auctions.firstUnsettled()));
+            case Instruction.Suspend(String account, boolean suspended) ->
+                suspended ? barring.suspend(account, draft.suspend(account, true)) : draft.suspend(account, false);
+            case Instruction.SuspendV1(String account, boolean suspended) -> draft.suspend(account, suspended);
+            case Instruction.Revoke(String account, VerifyingKey key) ->
+                barring.revoke(account, key, draft.changeKey(account, key));
+            case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
+            case Instruction.ListAuction terms -> list(terms, true);
+            case Instruction.ListAuctionV1 old -> list(old.current(), false);
+            case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
+            case Instruction.Drop _ -> Ruling.applied(() -> {});
+            case Instruction.HandOver(Roster next, ThresholdKey key) -> {
+                RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
+                yield handOver(next, key);
+            }
+            case Instruction.HandOverV1(var next, ThresholdKey key) -> handOver(next.roster(), key);
+            case Instruction.Recall(var names) -> succession.recall(names);
+            case Instruction.RecallV1 old -> succession.recallV1(old.auctions());
+            case Instruction.Inherit page -> inherit(page, draft);
+            case Instruction.InheritV1 page -> inherit(page.current(), draft);
+        };
+    }
+
+    private Ruling handOver(Roster next, ThresholdKey key) {
+        if (!auctions.unsettled().isEmpty()) {
+            throw new RefusedException(
+                    Refusal.UNSETTLED_AUCTION, name(auctions.unsettled().getFirst()));
+        }
+        return succession.handOver(next, key);
+    }
+
+    private Ruling inherit(Instruction.Inherit order, AccountOrders draft) {
+        return succession.inherit(
+                order,
+                last -> draft.inherit(last.accounts()).and(() -> {
+                    last.orders().references().forEach(orders::use);
+                    last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
+                    last.lines().filter(Snapshot.Lines::hasAllNames).ifPresent(_ -> succession.markRecalled());
+                    if (ledger.upgradedAt() > 0) {
+                        succession.restoreNames(Stream.concat(
+                                last.inheritedNames().stream(),
+                                last.ended().stream().map(Ended::name)));
+                    }
+                    payouts.restore(
+                            last.payouts().stream()
+                                    .filter(payout -> !payout.waits())
+                                    .toList(),
+                            last.upgrade().map(Snapshot.Upgrade::payouts));
+                }));
+    }
+
+    private Ruling list(Instruction.ListAuction terms, boolean hasLines) {
+        Digest id = terms.listing().id(cluster);
+        String name = terms.listing().name();
+        if (auctions.unsettled(id).isPresent()) {
+            return Ruling.REPEATED;
+        }
+        RefusedException.unless(hasLines || auctions.linesAt() == 0, Refusal.RETIRED, name);
+        // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
+        RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
+        RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);
+        RefusedException.unless(auctions.ended(id).isEmpty(), Refusal.AUCTION_ENDED, name);
+        RefusedException.unless(
+                auctions.unsettled().stream().noneMatch(other -> name(other).equals(name)), Refusal.NAME_TAKEN, name);
+        RefusedException.unless(auctions.unsettled().size() < Ledger.MAX_UNSETTLED, Refusal.TOO_MANY_AUCTIONS, name);
+        RefusedException.unless(auctions.count() < Ledger.MAX_AUCTIONS, Refusal.LEDGER_FULL, name);
+        return new Ruling(new Outcome.Listed(id), () -> auctions.list(id, ledger.height(), terms, hasLines));
+    }
+
+    private Ruling cancel(Digest id, String reason) {
+        Ended over = auctions.ended(id).orElse(null);
+        if (over != null) {
+            RefusedException.unless(over.cancelled().isPresent(), Refusal.PAST_CLOSE_ENTRY, over.name());
+            return Ruling.REPEATED;
+        }
+        Auction auction =
+                auctions.unsettled(id).orElseThrow(() -> new RefusedException(Refusal.UNKNOWN_AUCTION, id.toString()));
+        RefusedException.unless(auction.stage() == Stage.OPEN, Refusal.PAST_CLOSE_ENTRY, name(auction));
+        return new Ruling(new Outcome.Cancelled(id, reason), () -> ledger.end(auction, Optional.of(reason)));
+    }
+
+    private static String name(Auction auction) {
+        return auction.listing().name();
+    }
+}
