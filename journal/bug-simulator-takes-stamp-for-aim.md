@@ -7,4 +7,4 @@ The check told the two kinds of ack apart by their value alone.
 
 **Fix.** An ack at exactly the time of an honest vote for that batch is judged as a record. A liar's times earn no such exception. That is looser by this one case. An independent model reviewer ran the planted bug that acks an aim early on seeds 1 to 10, and both checks caught the same five days.
 
-**Test.** None now. One replayed the seed, but the coincidence went when the days began to bid on lines, so it was removed.
+**Test.** `AckWatchTest` makes the votes and the ack by hand. The first test replayed the seed, and lost the coincidence when the days began to bid on lines.
