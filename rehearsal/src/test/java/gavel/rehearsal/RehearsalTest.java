@@ -10,6 +10,7 @@ import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
+import gavel.rehearsal.workload.Workload;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,9 +65,24 @@ class RehearsalTest {
 
     @Test
     void lotsOpenWhenTheQuorumReturns() throws Exception {
-        StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM)
-                .withReads(30, 30, 1)
-                .write(dir.resolve("day"));
+        assertLotsOpenWhenTheQuorumReturns(
+                StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 5, 0), 4, 3, Scenario.CALM));
+    }
+
+    @Test
+    void alsoWithManyChangesAndAccountsThatRead() throws Exception {
+        Verdict verdict = assertLotsOpenWhenTheQuorumReturns(
+                StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM)
+                        .withReads(30, 30, 1));
+
+        assertThat(verdict.counts()).containsKeys("applied", "void");
+        assertThat(verdict.readsAfter().waits().count() - verdict.readsAfter().tooFew())
+                .as("reads that had a quorum")
+                .isGreaterThan(20);
+    }
+
+    private Verdict assertLotsOpenWhenTheQuorumReturns(Workload day) throws Exception {
+        day.write(dir.resolve("day"));
         Files.writeString(dir.resolve("day/faults.csv"), """
                 at_ms,action,validators,value
                 -3000,kill,leader,
@@ -77,11 +93,7 @@ class RehearsalTest {
         Verdict verdict = rehearse(false, Room.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
-        assertThat(verdict.counts())
-                .containsKeys("acknowledged", "refused", "won", "lost", "withdrawn", "applied", "void");
-        assertThat(verdict.readsAfter().waits().count() - verdict.readsAfter().tooFew())
-                .as("reads that had a quorum")
-                .isGreaterThan(20);
+        assertThat(verdict.counts()).containsKeys("acknowledged", "refused", "won", "lost", "withdrawn");
         assertThat(verdict.processes()).hasSize(4).allMatch(process -> process.cpuSeconds() > 0);
         assertThat(DayRecord.read(dir.resolve("record")).results())
                 .hasSize(3 * 2)
@@ -91,6 +103,7 @@ class RehearsalTest {
                 .isTrue();
         assertThat(ProcessHandle.current().children()).isEmpty();
         assertThat(dir.resolve("scratch")).isEmptyDirectory();
+        return verdict;
     }
 
     @Test
