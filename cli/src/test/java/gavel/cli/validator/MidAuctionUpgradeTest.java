@@ -122,10 +122,8 @@ class MidAuctionUpgradeTest {
         assertThat(admin.ok("bid list --auction open" + as("cora"))).contains("won", "lost");
         // It had no receipt, so it counts only if some disk had its certificate. Its trader must be told which.
         boolean inFlightCounts = results().contains("in-flight,sold,emil,77.00,0.00,1,");
-        assertThat(admin.gavel("bid list --csv --auction open" + as("emil"))
-                        .text()
-                        .contains(",won,"))
-                .isEqualTo(inFlightCounts);
+        assertThat(admin.ok("bid list --csv --auction open" + as("emil")))
+                .contains(inFlightCounts ? ",won," : ",excluded,");
         eventually(() -> assertThat(admin.ok("exchange accounts --csv" + EXCHANGE))
                 .contains("\nanna,9660.00,0.00,340.00,", "\nbert,9440.00,0.00,560.00,", "\ncora,9680.00,0.00,320.00,")
                 .contains(

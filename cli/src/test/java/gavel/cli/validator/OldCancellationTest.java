@@ -89,7 +89,10 @@ class OldCancellationTest {
         assertThat(admin.gavel(list).notes()).doesNotContain("more entries");
 
         admin.start(Arrays.copyOfRange(all, 6, 8));
-        eventually(() -> assertThat(admin.gavel(list).notes()).contains("has 1 more entries"));
+        // Only the folder that sealed an old entry can list it, so this one is told how many there are.
+        eventually(() -> assertThat(admin.gavel(list))
+                .returns(0, Administrator.Ran::exit)
+                .matches(ran -> ran.notes().contains("has 1 more entries")));
     }
 
     private void loseTheAuction(Path store) {
