@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>Two quorums share an honest process. So a view has one lock at a height, and after a commit every later lock is
- * for the same block. Votes are not stored: a restart is barred from the rounds that it may have voted in, which it
+ * for the same block. Votes are not stored: a restart abstains from the rounds that it may have voted in, which it
  * finds from the view and the commit that were synced, here and by its peers, before any such vote left.
  */
 final class Agreement {

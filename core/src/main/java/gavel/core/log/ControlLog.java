@@ -6,7 +6,7 @@ import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
-import gavel.core.message.LogMessage.Bar;
+import gavel.core.message.LogMessage.Abstention;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Ended;
@@ -170,7 +170,7 @@ public final class ControlLog {
      * before registering this boot, and who therefore reported that view and the commit before that height.
      */
     public void start() {
-        links.start(new Bar(adoptedView, adoptedHeight + 1));
+        links.start(new Abstention(adoptedView, adoptedHeight + 1));
         advanceSoon();
     }
 

@@ -5,7 +5,7 @@ import gavel.core.host.Self;
 import gavel.core.host.ShardTree;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
-import gavel.core.message.LogMessage.Bar;
+import gavel.core.message.LogMessage.Abstention;
 import gavel.core.message.LogMessage.Status;
 import gavel.protocol.log.Block;
 import java.time.Duration;
@@ -36,7 +36,7 @@ final class Links {
     private final Set<Peer> unanswered = new HashSet<>();
     private final Timing.Period within;
     private final Timing.Period acrossPace;
-    private Optional<Bar> bar = Optional.empty();
+    private Optional<Abstention> abstention = Optional.empty();
 
     Links(Self self, StoredLedger replica, Proofs proofs) {
         this.self = self;
@@ -56,8 +56,8 @@ final class Links {
     }
 
     /** From now on this process votes, outside these rounds. */
-    void start(Bar rounds) {
-        bar = Optional.of(rounds);
+    void start(Abstention rounds) {
+        abstention = Optional.of(rounds);
         announce();
     }
 
@@ -122,10 +122,11 @@ final class Links {
     /** Whether a validator of this shard is alive and says that it may vote on the next block in this view. */
     boolean mayVote(int validator, long view) {
         Peer peer = self.shardPeers().get(validator - 1);
-        Predicate<Bar> free = rounds -> !rounds.covers(view, proofs.height() + 1);
+        Predicate<Abstention> free = rounds -> !rounds.covers(view, proofs.height() + 1);
         return validator == self.validator()
-                ? bar.filter(free).isPresent()
-                : alive(peer) && says(peer, status -> status.bar().filter(free).isPresent());
+                ? abstention.filter(free).isPresent()
+                : alive(peer)
+                        && says(peer, status -> status.abstention().filter(free).isPresent());
     }
 
     /** Whether every live peer that is not excused has told its lock since it entered the present view. */
@@ -142,7 +143,7 @@ final class Links {
         }
         return agrees(peer)
                 && (theirs.view() != proofs.view()
-                        || theirs.bar().isEmpty()
+                        || theirs.abstention().isEmpty()
                         || proofs.lock().isPresent());
     }
 
@@ -161,6 +162,6 @@ final class Links {
     }
 
     private Status status(boolean asks) {
-        return new Status(replica.height(), proofs.view(), bar, proofs.lock(), asks);
+        return new Status(replica.height(), proofs.view(), abstention, proofs.lock(), asks);
     }
 }

@@ -106,7 +106,7 @@ final class Views {
     }
 
     /**
-     * A returning process asks for a later view by showing its bar, and gets one only if it leads or a quorum needs
+     * A returning process asks for a later view by showing its abstention, and gets one only if it leads or a quorum needs
      * it. So a liar that keeps asking changes nothing while a quorum is honest.
      */
     private boolean stuck() {

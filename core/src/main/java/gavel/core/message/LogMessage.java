@@ -52,7 +52,7 @@ public sealed interface LogMessage extends Message {
     record NewView(ViewProof proof) implements LogMessage {}
 
     /** The rounds in which an earlier boot of a process may have voted, and this one therefore may not. */
-    record Bar(long view, long height) {
+    record Abstention(long view, long height) {
         public boolean covers(long inView, long atHeight) {
             return inView <= view && atHeight <= height;
         }
@@ -62,11 +62,12 @@ public sealed interface LogMessage extends Message {
      * Where the sender stands in the log.
      *
      * @param height of the last block applied
-     * @param bar empty until the sender votes at all. If it covers the present round, the sender asks for a later view
+     * @param abstention empty until the sender votes at all. If it covers the present round, the sender asks for a later view
      * @param asks whether the sender wants a status back
      */
     @Tag(55)
-    record Status(long height, long view, Optional<Bar> bar, Optional<Lock> lock, boolean asks) implements LogMessage {}
+    record Status(long height, long view, Optional<Abstention> abstention, Optional<Lock> lock, boolean asks)
+            implements LogMessage {}
 
     /** Asks for the body of a block that may not be committed yet. */
     @Tag(56)

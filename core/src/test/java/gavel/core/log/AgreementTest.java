@@ -409,12 +409,12 @@ class AgreementTest {
 
     @Test
     void sixLiarsAskingForLaterViewsChangeNothing() {
-        var barred = Optional.of(new LogMessage.Bar(Long.MAX_VALUE, Long.MAX_VALUE));
+        var abstention = Optional.of(new LogMessage.Abstention(Long.MAX_VALUE, Long.MAX_VALUE));
         net.lose = packet -> packet.from().validator() > 15;
         for (int liar = 16; liar <= 21; liar++) {
             var wish = new ViewProof.Wish(1000, KEYS.vote(liar, ViewProof.Wish.statement(1000), 1));
             for (ControlLog log : net.logs()) {
-                log.onMessage(new Peer(liar, 0), new LogMessage.Status(0, 1, barred, Optional.empty(), true));
+                log.onMessage(new Peer(liar, 0), new LogMessage.Status(0, 1, abstention, Optional.empty(), true));
                 log.onMessage(new Peer(liar, 0), new LogMessage.Wished(wish));
             }
         }
