@@ -42,6 +42,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A program that keeps its {@link Bids}, as the desk does, while commands are given on another machine. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RunningProgramTest {
+    /** Far more than two readings of the validators' time can differ by. */
+    private static final Duration CLEARLY_LATER = Duration.ofSeconds(2);
+
     private Venue venue;
     private Player player;
     private Path other;
@@ -123,9 +126,20 @@ class RunningProgramTest {
         elsewhere("bid withdraw north");
         player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
         bids.resend(Progress.NONE);
-        if (!player.charged().isEmpty()) {
-            throw new History.WrongCharge(player.story());
-        }
+        chargedOnly();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a read it cannot know that a new bid has taken the line",
+            withExceptions = History.WrongCharge.class)
+    void itsChangeInAnOutageHitsNoNewBidOfAnotherMachine() {
+        place("north", 100, 500);
+        elsewhere("bid withdraw north");
+        elsewhere("bid place north 70 --reference new");
+        player.during(Set.of(Fault.OUTAGE), () -> replace("north", 190));
+        bids.resend(Progress.NONE);
+        chargedOnly("north 70");
     }
 
     @Test
@@ -147,6 +161,44 @@ class RunningProgramTest {
                 .extracting(Outcome.Row::verdict)
                 .containsExactly(Verdict.OVERRIDDEN);
         assertThat(player.charged()).containsExactly("north 90");
+    }
+
+    @Test
+    void norOneThatAnotherMachineWasGivenAfterIt() throws InterruptedException {
+        place("north", 100, 500);
+        Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
+        Thread.sleep(CLEARLY_LATER);
+        elsewhere("bid withdraw north");
+        elsewhere("bid place north 90");
+        assertThat(heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE)
+                        .rows())
+                .extracting(Outcome.Row::verdict)
+                .containsExactly(Verdict.OVERRIDDEN);
+        assertThat(player.charged()).containsExactly("north 90");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a folder's changes are compared by its machine's clock",
+            withExceptions = History.WrongCharge.class)
+    void anEarlierChangeDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
+        place("north", 100, 500);
+        Instant byFastClock = Instant.now().plus(CLEARLY_LATER.multipliedBy(2));
+        bidsGiven(InstantSource.fixed(byFastClock))
+                .replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE);
+        Thread.sleep(CLEARLY_LATER);
+        Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
+        Thread.sleep(CLEARLY_LATER);
+        heldUp.replace(List.of(repricing("north", 50)), Consent.NONE, Progress.NONE);
+        chargedOnly("north 50");
+    }
+
+    @Test
+    void itIsToldOfABidThatArrivedBetweenItsReadAndItsWrite() {
+        player.run(other, Set.of(Fault.HELD), List.of("bid", "place", "north", "100", "--reference", "first"));
+        Outcome outcome = bids.place(List.of(wish("north", 50, 500)), Consent.NONE, (_, _) -> player.deliver(1));
+        assertThat(outcome.caveats().alerts()).anyMatch(alert -> alert.contains("new bid of 100.00"));
+        assertThat(player.charged()).containsExactly("north 50");
     }
 
     @Test
@@ -195,6 +247,13 @@ class RunningProgramTest {
 
     private Bids bidsGiven(InstantSource given) {
         return new Trader(venue.newClient(), AccountFolder.open(player.home), given).bids(player.auction());
+    }
+
+    private void chargedOnly(String... meant) {
+        List<String> charged = player.charged();
+        if (!charged.equals(List.of(meant))) {
+            throw new History.WrongCharge(player.story() + "The result has " + charged);
+        }
     }
 
     private void elsewhere(String command) {

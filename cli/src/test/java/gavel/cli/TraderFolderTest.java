@@ -2,11 +2,18 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.trader.Consent;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.OwnBid;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,11 +58,9 @@ class TraderFolderTest extends Market {
     void aFolderThatCannotBeWrittenListsItsBidsAndSendsNothing() throws IOException {
         open("stuck");
         ok("bid place north 100");
-        // Root may write to any file, but not to a folder of its name.
         for (Path file : allButTheKey()) {
             if (Files.size(file) > 0) {
-                Files.delete(file);
-                Files.createDirectory(file);
+                block(file);
             }
         }
         Ran change = run("bid replace north 190");
@@ -63,6 +68,33 @@ class TraderFolderTest extends Market {
         Ran list = run("bid list");
         assertThat(list.out()).contains("100.00", "1 bid: 1 acknowledged");
         assertThat(list.err()).contains("could not be written");
+    }
+
+    @Test
+    void aReceiptThatCannotBeWrittenIsStillReportedAndIsFetchedAgain() throws IOException {
+        open("full");
+        ok("bid place north 100");
+        List<Path> caches =
+                allButTheKey().stream().filter(file -> file.endsWith("cache")).toList();
+        Wish wish = Wish.of("south", new Money(2000), Optional.of(new Money(9000)), "");
+        Outcome outcome = withBids(
+                bids -> bids.place(List.of(wish), Consent.NONE, (_, _) -> caches.forEach(TraderFolderTest::block)));
+        assertThat(outcome.bids()).extracting(OwnBid::describe).containsExactly("acknowledged");
+        assertThat(outcome.caveats().notes()).anyMatch(note -> note.contains("could not be written"));
+        for (Path cache : caches) {
+            Files.delete(cache);
+        }
+        assertThat(ok("bid list")).contains("2 bids: 2 acknowledged");
+    }
+
+    /** Root may write to any file, but not to a folder of its name. */
+    private static void block(Path file) {
+        try {
+            Files.delete(file);
+            Files.createDirectory(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private List<Path> allButTheKey() throws IOException {

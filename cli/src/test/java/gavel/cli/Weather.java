@@ -7,7 +7,9 @@ import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.Incoming;
 import gavel.node.net.SocketWatcher;
+import gavel.protocol.api.Answers;
 import gavel.protocol.api.EntryQuestion;
+import gavel.protocol.api.Reason;
 import gavel.protocol.api.Replies;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.AuctionKeys;
@@ -18,6 +20,7 @@ import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -38,8 +41,12 @@ final class Weather implements SocketWatcher {
         HELD,
         /** Validators neither list the account's entries nor tell the time. */
         UNREAD,
+        /** The same until an entry reaches them. Then two of the four do. */
+        HALF_READ,
         /** They answer nothing, and entries are held. */
         OUTAGE,
+        /** They refuse entries as too late, as a shard does that has its cut while another shard holds up the close. */
+        TOO_LATE,
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
         /** They answer everything, and say that they hear no quorum. */
@@ -63,6 +70,7 @@ final class Weather implements SocketWatcher {
     private final Set<Held> everHeld = ConcurrentHashMap.newKeySet();
     private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch apart = new CountDownLatch(0);
+    private volatile boolean hasEntry;
     private volatile Duration ahead = Duration.ZERO;
     private Optional<Consumer<List<Held>>> holder = Optional.empty();
 
@@ -78,6 +86,11 @@ final class Weather implements SocketWatcher {
         Matcher entries = ENTRIES.matcher(address);
         if (entries.matches()) {
             beforeEntries.run();
+            hasEntry = true;
+            if (faults.contains(Fault.TOO_LATE)) {
+                refuse(Reason.CLOSED, request);
+                return false;
+            }
             if (holdsEntries()) {
                 hold(Digest.fromHex(entries.group(1)), request);
                 return false;
@@ -92,8 +105,10 @@ final class Weather implements SocketWatcher {
         if (faults.contains(Fault.STALE)) {
             request.markWithoutQuorum();
         }
+        boolean unread =
+                faults.contains(Fault.UNREAD) || (faults.contains(Fault.HALF_READ) && !(hasEntry && validator <= 2));
         boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))
-                || (faults.contains(Fault.UNREAD) && address.matches(".*/(account-entries|status).*"))
+                || (unread && address.matches(".*/(account-entries|status).*"))
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
         if (fails) {
             fail(request);
@@ -157,6 +172,7 @@ final class Weather implements SocketWatcher {
     <T> T with(Set<Fault> wanted, Consumer<List<Held>> held, Supplier<T> work) {
         Thread sender = Thread.currentThread();
         setHolder(Optional.of(held.andThen(_ -> sender.interrupt())));
+        hasEntry = false;
         faults = wanted;
         try {
             return work.get();
@@ -203,6 +219,14 @@ final class Weather implements SocketWatcher {
                     .map(Held::entry)
                     .toList());
             request.reply(Wire.encode(new Replies.OwnEntries(Times.toNs(time), true, keys, new byte[0], shown, false)));
+        });
+    }
+
+    private static void refuse(Reason reason, Incoming request) {
+        readBody(request, body -> {
+            List<Answers.Answer> answers =
+                    Collections.nCopies(new Entries(body).count(), new Answers.Refused(reason, 0));
+            request.reply(Wire.encode(new Answers(List.of(), answers)));
         });
     }
 

@@ -19,7 +19,6 @@ import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +33,7 @@ abstract class Sending extends TraderAction {
     @Mixin
     private AuctionOption which;
 
-    private final long typedNs = System.nanoTime();
+    private final InstantSource typed = new Moment(InstantSource.system());
 
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
@@ -51,10 +50,10 @@ abstract class Sending extends TraderAction {
     /** Prints the result. It throws if that is a failure for this command alone. */
     abstract void report(Client client, Outcome outcome);
 
-    /** A command that is held up must not override one that was typed after it. The clock may be set meanwhile. */
+    /** A command that is held up must not override one that was typed after it. */
     @Override
     final InstantSource given() {
-        return () -> Instant.now().minusNanos(System.nanoTime() - typedNs);
+        return typed;
     }
 
     @Override
@@ -133,7 +132,12 @@ abstract class Sending extends TraderAction {
         return row.step()
                 .from()
                 .filter(bid -> row.verdict() == Verdict.PASSED_OVER && bid.state() != OwnBid.State.WITHDRAWN)
-                .map(bid -> "%s has taken its place".formatted(BidRow.named(bid.amount(), bid.lot())));
+                // A change that had no receipt has been finished by now.
+                .flatMap(bid -> bid.change()
+                        .filter(change -> !change.failed())
+                        .map(change -> Optional.of(change.amount()).filter(_ -> !change.withdrawal()))
+                        .orElseGet(() -> Optional.of(bid.amount())))
+                .map(amount -> BidRow.named(amount, row.step().lot()) + " has taken its place");
     }
 
     final void printOne(OwnBid bid) {

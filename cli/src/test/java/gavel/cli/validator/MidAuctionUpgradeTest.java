@@ -140,6 +140,19 @@ class MidAuctionUpgradeTest {
     }
 
     @Test
+    void afterAPostponementItsBidsArePlacedAgainOrTheTraderIsToldToSendThem() throws Exception {
+        admin.start(CONFIGS);
+        Files.writeString(folder.resolve("lots.csv"), "lot,reserve\n" + String.join(",0\n", LOTS) + ",0\n");
+        admin.ok("exchange postpone @lots.csv --name open --reason Upgrade --close +1h --earlier" + EXCHANGE);
+        String again = "bid again --auction open" + as("anna");
+        if (ReleasesTest.predatesLines(release)) {
+            admin.refused(again, 1, "not carried over");
+        } else {
+            assertThat(admin.ok(again)).contains("acknowledged");
+        }
+    }
+
+    @Test
     void aQuorumThatIsUpgradedOnlyAfterTheCloseOpensTheSameRows() throws Exception {
         admin.restartAt(CLOSE.plusSeconds(60), Arrays.copyOfRange(CONFIGS, 2, CONFIGS.length));
         assertThat(results()).contains("tied,sold,cora,200.00,0.00,4,", "later,sold,bert,310.00,0.00,3,");
