@@ -180,7 +180,7 @@ abstract class Placing extends Sending {
         @Override
         void report(Client client, Outcome outcome) {
             if (outcome.rows().isEmpty()) {
-                note("No bid was waiting. Only those in cancelled listings of this name do, or under a revoked key.");
+                note("No bid was waiting. Only those in cancelled listings of this name do.");
             }
             if (outcome.rows().stream().anyMatch(row -> row.step().action() == Plan.Action.CARRY)) {
                 note(("A cancelled listing's bids are never opened, but after its close they are safe from only %s "

@@ -186,11 +186,10 @@ public final class Bids {
         boolean barred = reading.refusal().isPresent() && !auction.info().hasEnded();
         return auction.look(view -> new Statement(
                 view.auction(),
-                view.lines()
-                        .flatMap(line -> line.bid().stream())
+                view.bids().stream()
                         .map(bid -> bid.answering("", barred && bid.state() == State.ACKNOWLEDGED))
                         .toList(),
-                view.lines().flatMap(LineView::earlier).toList(),
+                view.earlier(),
                 auction.caveats(view, reading, List.of(), unwritten)));
     }
 }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** Finishes lines' last words. One that counts is sent again, and any other is copied into the present listing. */
 final class Carrying {
@@ -25,7 +24,7 @@ final class Carrying {
 
     private final Planner planner;
     private final View view;
-    private final Map<String, Boolean> hasNewBid = new HashMap<>();
+    private final Map<String, Integer> newestElsewhere = new HashMap<>();
 
     Carrying(Planner planner) {
         this.planner = planner;
@@ -38,7 +37,7 @@ final class Carrying {
         for (BidName name : without) {
             List<LineView> lines = finder.find(name, Set.of()).lines();
             if (lines.isEmpty()) {
-                planner.mistake(name.row(), name.mistake("no bid has " + name.describe()));
+                planner.mistake(name.row(), name.mistake(finder.unknown(name)));
             }
             lines.forEach(line -> leftOut.add(line.id()));
         }
@@ -50,6 +49,9 @@ final class Carrying {
         view.lines()
                 .filter(line -> !line.all().stream().allMatch(view::counts))
                 .forEach(line -> line.suspect().or(line::top).ifPresent(last -> again(line, last, leftOut)));
+        view.voidLines()
+                .filter(line -> line.isLive() && view.on(line.id().lot()).isEmpty())
+                .forEach(this::leaveOut);
     }
 
     /** A replacement was checked when it was given, so only an obstacle stops it. */
@@ -112,7 +114,7 @@ final class Carrying {
                     revision.value(), planner.setting.timing().revision().value()));
             revision = line.suspect().equals(Optional.of(word)) ? planner.above(line, revision) : revision;
         }
-        planner.send(new Draft(
+        planner.copy(new Draft(
                 line.id(),
                 revision,
                 planner.markAfter(word),
@@ -127,30 +129,48 @@ final class Carrying {
         return view.counts(word) || word.isWithdrawal() ? word.deposit : planner.depositAfter(word);
     }
 
-    /** A machine that has only the new key cannot tell which lines the old one gave to further bids. */
-    private boolean hasNewBid(String lot) {
-        return view.on(lot).stream().anyMatch(line -> {
-            Set<Long> copied = line.all().stream()
-                    .filter(view::hasOldKey)
-                    .map(word -> word.precedence.revision())
-                    .collect(Collectors.toSet());
-            return line.all().stream()
-                    .anyMatch(word -> !word.isWithdrawal()
-                            && !view.hasOldKey(word)
-                            && !copied.contains(word.precedence.revision()));
-        });
+    /**
+     * Whether another machine has bid on the lot since a postponement, and may not have known of this waiting bid: that
+     * has no receipt, or a key which the machine may lack. The two may then be one bid on two lines.
+     */
+    private boolean mayDouble(LineView line, Word last) {
+        boolean known = !view.hasOldKey(last) && line.all().stream().anyMatch(word -> word.isProven() || !word.isOwn());
+        return !known
+                && last.amount.isPresent()
+                && newestElsewhere.computeIfAbsent(line.id().lot(), this::newestElsewhere) < view.age(last);
+    }
+
+    /** The age of the latest bid on the lot from another folder. A copy has its original's revision, and is no news. */
+    private int newestElsewhere(String lot) {
+        return view.on(lot).stream()
+                .flatMap(line -> {
+                    Set<Long> revisions = new HashSet<>();
+                    return line.all().reversed().stream()
+                            .filter(word -> revisions.add(word.precedence.revision()))
+                            .toList()
+                            .stream();
+                })
+                .filter(word -> !word.isOwn() && !word.isWithdrawal())
+                .mapToInt(view::age)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    /** The trader may be relying on this command, so it is told of each void bid until it has decided about that lot. */
+    private void leaveOut(LineView line) {
+        OwnBid bid = line.bid().orElseThrow();
+        Step step = Planner.step(Action.CARRY, line, bid.reference(), bid.amount(), bid.deposit(), List.of());
+        planner.add(step.leftOut(Optional.of(LineView.VOID + ": place it anew, or withdraw from its lot")));
     }
 
     private void again(LineView line, Word last, Set<LineId> leftOut) {
         Check check = check(line, last, UnaryOperator.identity());
         List<Slip> slips = new ArrayList<>(check.slips());
-        if (last.amount.isPresent()
-                && view.hasOldKey(last)
-                && hasNewBid.computeIfAbsent(line.id().lot(), this::hasNewBid)) {
+        if (mayDouble(line, last)) {
             slips.add(Planner.slip(
                     Slip.Kind.FURTHER,
                     last.slot.toString(),
-                    "you have bid on its lot with the new key, and that may be the same bid"));
+                    "another machine has bid on its lot since, and that may be the same bid"));
         }
         Optional<String> why = check.obstacle()
                 .or(() -> slips.stream()
@@ -158,10 +178,7 @@ final class Carrying {
                         .map(Slip::message)
                         .findFirst());
         boolean unwanted = leftOut.contains(line.id()) && !view.counts(last) && !last.isWithdrawal();
-        if (why.isEmpty() && !unwanted && last.isUntimed()) {
-            // It has no date to keep, and the read has shown nothing later.
-            planner.say(line, last.amount, deposit(last), planner.markAfter(last), view.reference(last));
-        } else if (why.isEmpty() && !unwanted) {
+        if (why.isEmpty() && !unwanted) {
             finish(line, last);
         }
         // A withdrawal is copied too, against a copy of its bid from a machine that missed it. That is no news.

@@ -75,7 +75,7 @@ final class Changing {
             if (finder.find(name, Set.of()).lines().stream().anyMatch(LineView::isLive)) {
                 return mistake(name, NAMED_TWICE);
             }
-            return known ? withdrawn(name) : mistake(name, "no bid has " + name.describe());
+            return known ? withdrawn(name) : mistake(name, finder.unknown(name));
         }
         return only(name, found.lines()).flatMap(line -> {
             Word old = line.top().or(line::suspect).orElseThrow();
@@ -98,7 +98,7 @@ final class Changing {
             List<Slip> slips = Stream.of(
                             line
                                     .suspect()
-                                    .filter(word -> word.isWithdrawal() && !word.isVoided())
+                                    .filter(Word::isWithdrawal)
                                     .map(word -> Carrying.oldKey(word, where))
                                     .stream(),
                             planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
@@ -144,8 +144,7 @@ final class Changing {
         if (found.lines().isEmpty() && !found.former().isEmpty()) {
             return Optional.of(passOver(name, found.former().getFirst()));
         }
-        return mistake(
-                name, finder.find(name, Set.of()).lines().isEmpty() ? "no bid has " + name.describe() : NAMED_TWICE);
+        return mistake(name, finder.find(name, Set.of()).lines().isEmpty() ? finder.unknown(name) : NAMED_TWICE);
     }
 
     /** A first bid may be on its way from another machine, and no read shows it yet. */

@@ -7,7 +7,6 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -152,9 +151,8 @@ final class Command {
                     view,
                     reading.doubt(),
                     auction.trader.client.clock().strays());
-            List<String> alerts = new ArrayList<>(verdicts.unexpected());
-            alerts.addAll(verdicts.undone());
-            Caveats caveats = auction.caveats(view, reading, alerts, unwritten);
+
+            Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
             Optional<String> doubt = caveats.doubt().or(verdicts::unconfirmedBeside);
             return new Outcome(
                     view.auction(),
@@ -168,8 +166,9 @@ final class Command {
         OwnAuction auction = stored.auction();
         return outcome.caveats().doubt().isEmpty()
                 && route(auction, request).info().stage() == Stage.OPEN
-                && auction.look(
-                        view -> stored.sealed().stream().anyMatch(word -> word.isUntimed() || !view.counts(word)));
+                && auction.look(view -> stored.sealed().stream()
+                        .anyMatch(word -> !view.counts(word)
+                                || (word.isUntimed() && stored.planned().said().contains(word.id))));
     }
 
     /** Gives the request once more, dated when it was first given, for the very bids that it meant then. */

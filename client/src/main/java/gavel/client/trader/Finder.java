@@ -44,7 +44,7 @@ final class Finder {
         Set<LineView> former = new LinkedHashSet<>();
         for (Word word : fitting(name)) {
             LineView line = view.line(word.id);
-            if (!name.isOnlyLot() || !claimed.contains(word.id)) {
+            if (!view.isVoid(word) && (!name.isOnlyLot() || !claimed.contains(word.id))) {
                 // A list shows the bid that stands until a new one on its line has a receipt, and gives its slot.
                 boolean listed = name.which().equals(word.slot.toString())
                         && line.shown().equals(Optional.of(word));
@@ -64,6 +64,14 @@ final class Finder {
         return new Found(likeliest, List.copyOf(former));
     }
 
+    /** The mistake for a name that finds nothing. */
+    String unknown(BidName name) {
+        return "no bid has " + name.describe()
+                + (view.hasVoided()
+                        ? ". Those from before the revocation or suspension are void: place them anew"
+                        : "");
+    }
+
     /** The entries whose slots begin so, on any lot if that is empty. */
     Collection<Word> withSlot(String lot, String text) {
         String start = text.toLowerCase(Locale.ROOT);
@@ -78,7 +86,10 @@ final class Finder {
         }
         NavigableMap<String, Word> slots = bySlot.computeIfAbsent(lot, _ -> {
             NavigableMap<String, Word> all = new TreeMap<>();
-            (lot.isEmpty() ? view.lots().flatMap(this::on) : on(lot))
+            view.listings().stream()
+                    .flatMap(listing -> lot.isEmpty()
+                            ? listing.all().stream()
+                            : listing.on(lot).values().stream().flatMap(List::stream))
                     .forEach(word -> all.put(word.slot.toString(), word));
             return all;
         });

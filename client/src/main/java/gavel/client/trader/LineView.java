@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 
 /** One line in a {@link View}: what has been said on it, and what of that stands. */
 final class LineView {
+    static final String VOID = "its key was revoked, or the account was suspended";
     static final String UNTIMED =
             "it was given while no quorum answered, so an earlier instruction may yet override it: give it again";
 
@@ -98,11 +99,6 @@ final class LineView {
         return view.isOpen() && top().filter(Word::isUntimed).isPresent();
     }
 
-    /** Whether it has a last word under the key that the auction takes. */
-    boolean hasPresentKey() {
-        return top().filter(word -> !view.hasOldKey(word)).isPresent();
-    }
-
     /** The highest bid that stands if just the right entries in doubt arrive. */
     Optional<Word> possibleBid() {
         return firm.map(this::downTo).orElse(words).stream()
@@ -137,15 +133,6 @@ final class LineView {
 
     Optional<OwnBid> bid() {
         return shown().map(this::bid);
-    }
-
-    /** Its other bids in the present listing, lowest first. */
-    Stream<OwnBid> earlier() {
-        Optional<Word> shown = shown();
-        return all.reversed().stream()
-                .filter(word -> word.listing.equals(view.present()) && !word.isWithdrawal())
-                .filter(word -> !shown.equals(Optional.of(word)))
-                .map(this::bid);
     }
 
     /**
@@ -193,7 +180,7 @@ final class LineView {
         }
         int position = Collections.binarySearch(words, word, view.order().reversed());
         if (position < 0) {
-            return isSuspect(word) && view.isOpen() && !word.isVoided() ? State.WAITING : State.EXCLUDED;
+            return isSuspect(word) && view.isOpen() && !view.isVoid(word) ? State.WAITING : State.EXCLUDED;
         }
         // Nearest first. Any later word ends one that does not count, but only a proven word ends one that does.
         List<Word> above = words.subList(0, position).reversed();
@@ -207,7 +194,7 @@ final class LineView {
         } else if (ending.isPresent() || putOut) {
             return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
         } else if (!view.counts(word)) {
-            return view.isOpen() ? State.WAITING : State.EXCLUDED;
+            return view.isOpen() && !view.isVoid(word) ? State.WAITING : State.EXCLUDED;
         }
         boolean sure = word.isProven() && !(word.isUntimed() && view.isOpen());
         return sure && above.stream().noneMatch(this::isPending) ? State.ACKNOWLEDGED : State.UNCONFIRMED;
@@ -230,8 +217,8 @@ final class LineView {
             return Optional.of(UNTIMED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
             return Optional.empty();
-        } else if (word.isVoided()) {
-            return Optional.of("its key was revoked, or the account was suspended");
+        } else if (view.isVoid(word)) {
+            return Optional.of(VOID);
         } else if (suspect.isPresent()) {
             return Optional.of("its last word has a key that has been replaced, and is not from this folder");
         }

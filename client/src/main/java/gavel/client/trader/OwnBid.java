@@ -41,7 +41,7 @@ public record OwnBid(
         ACKNOWLEDGED,
         REPLACED,
         WITHDRAWN,
-        /** Its listing was cancelled or its key revoked. It counts only if it is placed again. */
+        /** Its listing was cancelled. It counts only if it is placed again. */
         WAITING,
         REVEALED,
         /** Final: it does not count. */

@@ -67,9 +67,6 @@ final class Placing {
         /** The lines that rows of this request have. */
         private final Set<Line> taken = new HashSet<>();
 
-        /** Those of them that get a new word. */
-        private final Set<Line> rewritten = new HashSet<>();
-
         private final Map<Said, Set<LineView>> everSaid = new HashMap<>();
         private final Map<Map.Entry<Twins, Optional<Money>>, Iterator<LineView>> unmatched = new HashMap<>();
         private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
@@ -128,29 +125,19 @@ final class Placing {
         /** Plans the row as a repeat, if a line has had its words that none of its twins has taken. */
         private boolean repeats(int row, Optional<Money> deposit, Set<Line> numbered) {
             Wish wish = wishes.get(row);
-            // Neither a twin under an old key nor one that was withdrawn may hide one that stands.
+            // Neither a twin that waits nor one that was withdrawn may hide one that stands.
             Iterator<LineView> lines = unmatched.computeIfAbsent(
                     Map.entry(twins(wish), deposit),
                     _ -> thatHaveHad(wish, deposit)
                             .flatMap(Set::stream)
-                            .sorted(Comparator.comparing(LineView::hasPresentKey)
-                                    .thenComparing(LineView::isWanted)
-                                    .reversed())
+                            .sorted(Comparator.comparingInt((LineView line) ->
+                                            view.age(line.all().getFirst()))
+                                    .thenComparing(line -> !line.isWanted()))
                             .iterator());
             while (lines.hasNext()) {
                 LineView line = lines.next();
-                if (rewritten.contains(line.id().line())
-                        || numbered.contains(line.id().line())) {
-                    continue;
-                }
-                if (hasHad(line, wish) && matched.add(Map.entry(twins(wish), line))) {
+                if (!numbered.contains(line.id().line()) && matched.add(Map.entry(twins(wish), line))) {
                     repeat(row, line);
-                    return true;
-                }
-                // A void word of another folder's is no repeat, but the bid keeps its line for the folder that knows
-                // it.
-                if (!line.hasPresentKey() && taken.add(line.id().line())) {
-                    seal(row, line, List.of(), List.of());
                     return true;
                 }
             }
@@ -166,7 +153,7 @@ final class Placing {
             Wish wish = wishes.get(row);
             taken.add(line.id().line());
             UnaryOperator<String> where = problem -> wish.mistake("amount", problem);
-            Optional<Word> suspect = line.suspect().filter(word -> !word.isVoided());
+            Optional<Word> suspect = line.suspect();
             if (suspect.isPresent()) {
                 // The row is the trader's own word. Only one that differs may undo what the trader meant.
                 boolean same = says(suspect.get(), wish);
@@ -204,7 +191,7 @@ final class Placing {
                                 "amount",
                                 "this bid has been replaced, and "
                                         + check.obstacle().get()));
-            } else if (top.isUntimed()) {
+            } else if (stands && top.isUntimed()) {
                 planner.say(line, top.amount, carrying.deposit(top), planner.markAfter(top), view.reference(top));
             } else {
                 carrying.finish(line, top);
@@ -286,10 +273,10 @@ final class Placing {
             if (planner.setting.writeOnly()) {
                 return new Line(RANDOM.nextLong(), RANDOM.nextLong());
             }
-            int position = planner.setting.terms().position(lot);
+
             while (true) {
                 int twin = nextTwin.merge(twins(wish), 1, Integer::sum) - 1;
-                Line line = planner.setting.secrets().furtherLine(position, wish.amount(), wish.reference(), twin);
+                Line line = view.furtherLine(wish, twin);
                 if (line(line).top().isEmpty() && taken.add(line)) {
                     return line;
                 }
@@ -299,7 +286,7 @@ final class Placing {
         private void seal(int row, LineView line, List<OwnBid> beside, List<Slip> known) {
             Wish wish = wishes.get(row);
             Money amount = wish.amount();
-            rewritten.add(line.id().line());
+
             Optional<Money> deposit = wish.deposit().or(() -> planner.standardDeposit(planner.setting.terms(), lot));
             Optional<String> uncovered = Planner.uncovered(amount, deposit);
             if (uncovered.isPresent()) {
@@ -312,6 +299,13 @@ final class Placing {
             planner.telling(lot, amount, deposit.orElseThrow(), problem -> wish.mistake("deposit", problem))
                     .ifPresent(slips::add);
             planner.setting.unread().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "present", why)));
+            if (planner.hasSaid(line)) {
+                planner.mistake(
+                        wish.row(),
+                        wish.mistake(
+                                "amount",
+                                "this bid has also had another row's amount: keep one of them, or give this one a new reference"));
+            }
             planner.say(
                     line,
                     Optional.of(amount),
@@ -324,7 +318,7 @@ final class Placing {
         }
 
         private boolean hasHad(LineView line, Wish wish) {
-            return line.all().stream().anyMatch(word -> (word.isOwn() || !word.isVoided()) && says(word, wish));
+            return line.all().stream().anyMatch(word -> says(word, wish));
         }
 
         private boolean says(Word word, Wish wish) {

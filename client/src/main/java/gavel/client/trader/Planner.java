@@ -31,6 +31,7 @@ final class Planner {
      * @param unallowed the slips that stop it
      * @param drafts what to seal, in the order of sending
      * @param resends entries that exist already, and that steps wait for
+     * @param said the lines whose drafts are new instructions. The other drafts are copies
      * @param expected for some lots, the only lines that the trader expects to have a bid
      */
     record Planned(
@@ -39,6 +40,7 @@ final class Planner {
             List<Slip> unallowed,
             List<Draft> drafts,
             List<Word> resends,
+            Set<LineId> said,
             Map<String, Set<Line>> expected) {
         boolean isClean() {
             return mistakes.isEmpty() && unallowed.isEmpty();
@@ -56,6 +58,7 @@ final class Planner {
     private final Map<Long, List<String>> mistakesByRow = new TreeMap<>();
     private final Map<LineId, Draft> drafts = new LinkedHashMap<>();
     private final Map<LineId, Word> resends = new LinkedHashMap<>();
+    private final Set<LineId> said = new HashSet<>();
     private final Map<String, Set<Line>> expected = new HashMap<>();
 
     /** Deposits that the request also puts on a far lower amount. They are the trader's own flat ones, and tell nothing. */
@@ -96,8 +99,9 @@ final class Planner {
                 .add(mistake);
     }
 
-    void send(Draft draft) {
-        drafts.put(draft.id(), draft);
+    /** A copy never takes the place of a new instruction. */
+    void copy(Draft draft) {
+        drafts.putIfAbsent(draft.id(), draft);
     }
 
     void send(Word word) {
@@ -114,30 +118,37 @@ final class Planner {
                         .collect(Collectors.toCollection(HashSet::new)));
     }
 
-    /** Gives the line a new last word, unless it has had a later one while this request waited. */
+    /**
+     * Gives the line a new last word, unless it has had a later one while this request waited. Only what the request itself
+     * says may come here: an older instruction that got a new date could override what was said in between.
+     */
     void say(LineView line, Optional<Money> amount, Money deposit, long mark, String reference) {
         Timing timing = setting.timing();
         if (line.top().filter(timing::isBefore).isEmpty()) {
-            send(new Draft(
+            said.add(line.id());
+            drafts.put(
                     line.id(),
-                    above(line, timing.revision()),
-                    mark,
-                    amount,
-                    deposit,
-                    reference,
-                    timing.givenNs(),
-                    timing.timed()));
+                    new Draft(
+                            line.id(),
+                            above(line, timing.revision()),
+                            mark,
+                            amount,
+                            deposit,
+                            reference,
+                            timing.givenNs(),
+                            timing.timed()));
         }
+    }
+
+    boolean hasSaid(LineView line) {
+        return said.contains(line.id());
     }
 
     /** Only a thief would use the highest revision. A withdrawal still overrides it. */
     Revision above(LineView line, Revision revision) {
         return revision.above(Math.min(
                 Revision.MOST - 1,
-                line.top()
-                        .filter(top -> !view.isRevoked(top))
-                        .map(top -> top.precedence.revision())
-                        .orElse(0L)));
+                line.top().map(top -> top.precedence.revision()).orElse(0L)));
     }
 
     long mark(String lot, String reference) {
@@ -270,6 +281,6 @@ final class Planner {
         resends.keySet().removeAll(drafts.keySet());
         List<String> mistakes =
                 mistakesByRow.values().stream().flatMap(List::stream).toList();
-        return new Planned(steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), expected);
+        return new Planned(steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), said, expected);
     }
 }

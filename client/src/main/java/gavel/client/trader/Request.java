@@ -12,7 +12,7 @@ public sealed interface Request {
     record Withdraw(List<BidName> names) implements Request {}
 
     /**
-     * Places the last word on each bid again, after a postponement or after the key was revoked.
+     * Places the last word on each bid again, after a postponement.
      *
      * @param without bids to leave out. They go on waiting
      */

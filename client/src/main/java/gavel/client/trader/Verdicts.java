@@ -29,7 +29,7 @@ final class Verdicts {
     private final Optional<String> doubt;
     private final Optional<String> strays;
     private final Map<LineId, Word> words = new HashMap<>();
-    private final Set<Word> sealed;
+
     private final Set<LineId> shown;
 
     /**
@@ -41,7 +41,7 @@ final class Verdicts {
         this.view = view;
         this.doubt = doubt;
         this.strays = strays;
-        this.sealed = Set.copyOf(sealed);
+
         this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toSet());
         Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> words.put(word.id, word));
     }
@@ -59,8 +59,32 @@ final class Verdicts {
                 .filter(_ -> open > 0);
     }
 
+    /** What the trader has to put right, though the rows may be done. */
+    List<String> alerts() {
+        return Stream.of(unexpected(), undone(), stillUndated())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Only the instruction itself can give it a date, so repeating this request would not help. */
+    private List<String> stillUndated() {
+        return words.values().stream()
+                .filter(word -> word.isUntimed()
+                        && !isUndated(word)
+                        && view.line(word.id).isUntimed())
+                .map(word ->
+                        "the %s on %s was given while no quorum answered, so an earlier instruction may yet override it: give that one again"
+                                .formatted(
+                                        word.amount
+                                                .map(amount -> "amount " + amount)
+                                                .orElse("withdrawal"),
+                                        word.id.lot()))
+                .sorted()
+                .toList();
+    }
+
     /** Another machine may have bid on a lot since the plan, or before it and unseen. */
-    List<String> unexpected() {
+    private List<String> unexpected() {
         return planned.expected().entrySet().stream()
                 .flatMap(lot -> view.on(lot.getKey()).stream()
                         .filter(line -> !shown.contains(line.id())
@@ -72,10 +96,10 @@ final class Verdicts {
     }
 
     /** What the plan has undone without knowing, because its read was late or another machine wrote just after it. */
-    List<String> undone() {
+    private List<String> undone() {
         return planned.steps().stream()
                 .flatMap(step -> Optional.ofNullable(words.get(line(step)))
-                        .filter(sealed::contains)
+                        .filter(word -> planned.said().contains(word.id))
                         .flatMap(word -> undone(step, word))
                         .map(what -> "the instruction for %s overrides another machine's %s, which it had not seen"
                                 .formatted(step.lot(), what))
@@ -94,6 +118,7 @@ final class Verdicts {
             return Optional.empty();
         }
         boolean another = step.action() == Action.PLACE
+                || step.action() == Action.REPEAT
                 || unseen.stream().anyMatch(old -> old.isWithdrawal() || old.mark != word.mark);
         Word last = unseen.getFirst();
         return Optional.of(
@@ -106,7 +131,7 @@ final class Verdicts {
     private Outcome.Row row(Step step) {
         LineView line = view.line(line(step));
         if (step.action() == Action.LEAVE_OUT) {
-            return new Outcome.Row(step, Verdict.LEFT_OUT, line.bid(), step.whyLeftOut());
+            return new Outcome.Row(step, Verdict.LEFT_OUT, line.bid().or(step::from), step.whyLeftOut());
         }
         Optional<Word> word = Optional.ofNullable(words.get(line.id()));
         Judged judged = word.map(it -> judge(line, it))
@@ -140,8 +165,8 @@ final class Verdicts {
     /** A higher word that says the same is no override: two machines may have been given one file. */
     private Judged judge(LineView line, Word word) {
         List<Word> since = line.downTo(word);
-        if (!view.counts(word) && word.isVoided()) {
-            return new Judged(Verdict.REFUSED, "its key was revoked, or the account was suspended");
+        if (view.isVoid(word)) {
+            return new Judged(Verdict.REFUSED, LineView.VOID);
         } else if (!view.counts(word)) {
             String why = view.auction().stage() == Stage.CANCELLED
                     ? "the listing was cancelled"
@@ -154,7 +179,9 @@ final class Verdicts {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()
                 || since.stream().anyMatch(later -> !later.hasFailed() && !later.saysTheSame(word))) {
-            return new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
+            return isUndated(word)
+                    ? new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED)
+                    : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
         } else if (since.stream().noneMatch(later -> view.counts(later) && later.isProven())) {
             return new Judged(
                     Verdict.UNCONFIRMED,
@@ -164,10 +191,15 @@ final class Verdicts {
                                     + strays.map(it -> ", and " + it).orElse("")));
         } else if (doubt.isPresent()) {
             return new Judged(Verdict.UNCONFIRMED, "it has a receipt, but " + doubt.get());
-        } else if (word.isUntimed() && sealed.contains(word)) {
+        } else if (isUndated(word)) {
             return new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED);
         }
         return new Judged(Verdict.DONE, Optional.empty());
+    }
+
+    /** Whether this request gave it without the time, so that the same request would date it. */
+    private boolean isUndated(Word word) {
+        return word.isUntimed() && planned.said().contains(word.id);
     }
 
     private static LineId line(Step step) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,16 +27,27 @@ import java.util.stream.Stream;
  * lots matched by name. It is for one look, while nothing is learnt.
  */
 final class View {
-    /** One lot's lines, in the order in which they became known. */
-    private record Lot(Map<Line, LineView> lines, Map<Long, String> references, Map<String, Set<Long>> marks) {}
+    /**
+     * One lot's lines, in the order in which they became known.
+     *
+     * @param voided the lines that its {@link #isVoid void} words made. They are only shown
+     */
+    private record Lot(
+            Map<Line, LineView> lines,
+            Map<Line, LineView> voided,
+            Map<Long, String> references,
+            Map<String, Set<Long>> marks) {}
 
-    private record Secrets(Terms terms, KeySecrets secrets) {}
+    private record Secrets(Terms terms, VerifyingKey key, KeySecrets secrets) {}
 
     private final AuctionInfo auction;
     private final List<Words> listings;
     private final Optional<VerifyingKey> key;
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new HashMap<>();
+
+    /** The {@link #age} of the latest listing that a revocation or a suspension reached. It is above any, if none did. */
+    private final int lastVoiding;
 
     /**
      * @param listings oldest first, ending with that of {@code auction}
@@ -46,9 +58,12 @@ final class View {
         this.auction = auction;
         this.listings = listings;
         this.key = key;
+        this.lastVoiding = (int) listings.reversed().stream()
+                .takeWhile(listing -> listing.voided().isEmpty())
+                .count();
         listings.forEach(listing -> listing.terms()
-                .ifPresent(terms ->
-                        keys.forEach(own -> secrets.add(new Secrets(terms, new KeySecrets(own, listing.auction()))))));
+                .ifPresent(terms -> keys.forEach(own ->
+                        secrets.add(new Secrets(terms, own.verifyingKey(), new KeySecrets(own, listing.auction()))))));
     }
 
     AuctionInfo auction() {
@@ -84,18 +99,31 @@ final class View {
 
     /** Whether it was sealed under a key that is out of use. */
     boolean hasOldKey(Word word) {
-        return key.map(taken -> !taken.equals(word.entry.key(0))).orElseGet(word::isVoided);
+        return key.map(taken -> !taken.equals(word.entry.key(0))).orElse(false);
     }
 
-    /** Whether a revocation has ended its key. Every word under the new key is then later, whatever the revisions. */
-    boolean isRevoked(Word word) {
-        return listings.stream().anyMatch(listing -> !listing.voided().isEmpty()) && hasOldKey(word);
+    /**
+     * Whether a revocation or a suspension has ended it, in its own listing or a later one. That leaves a clean slate: a
+     * thief may have written any part of the past, and a machine with only the new key cannot read it. So no plan looks at
+     * such a word.
+     */
+    boolean isVoid(Word word) {
+        return word.isVoided() || age(word) > lastVoiding;
+    }
+
+    boolean hasVoided() {
+        return lastVoiding < listings.size();
+    }
+
+    /** How many postponements ago it was sealed. */
+    int age(Word word) {
+        return listings.reversed().indexOf(word.listing);
     }
 
     /** Lowest first. Words that count are in the tally's order, and a copy is above the word that it carries over. */
     Comparator<Word> order() {
-        return Comparator.<Word, Boolean>comparing(word -> !isRevoked(word))
-                .thenComparing(word -> new Precedence(word.precedence.revision(), word.isWithdrawal(), Digest.ZERO))
+        return Comparator.<Word, Precedence>comparing(
+                        word -> new Precedence(word.precedence.revision(), word.isWithdrawal(), Digest.ZERO))
                 .thenComparingInt(word -> listings.indexOf(word.listing))
                 .thenComparing(this::counts)
                 .thenComparing(word -> word.precedence);
@@ -107,6 +135,34 @@ final class View {
 
     Stream<LineView> lines() {
         return lots().flatMap(lot -> on(lot).stream());
+    }
+
+    /** The lines that have only void words. */
+    Stream<LineView> voidLines() {
+        return lots().map(this::lot)
+                .flatMap(lot -> lot.voided().values().stream()
+                        .filter(line -> !lot.lines().containsKey(line.id().line())));
+    }
+
+    /** One for each line that has had a bid. */
+    List<OwnBid> bids() {
+        return Stream.concat(lines(), voidLines())
+                .flatMap(line -> line.bid().stream())
+                .toList();
+    }
+
+    /** The present listing's other bids. */
+    List<OwnBid> earlier() {
+        Set<Digest> shown = Stream.concat(lines(), voidLines())
+                .flatMap(line -> line.shown().stream())
+                .map(word -> word.slot)
+                .collect(Collectors.toSet());
+        return lots().map(this::lot)
+                .flatMap(lot -> Stream.concat(lot.voided().values().stream(), lot.lines().values().stream()))
+                .flatMap(line -> line.all().reversed().stream()
+                        .filter(word -> age(word) == 0 && !word.isWithdrawal() && !shown.contains(word.slot))
+                        .map(line::bid))
+                .toList();
     }
 
     Collection<LineView> on(String lot) {
@@ -133,25 +189,44 @@ final class View {
         return marks;
     }
 
+    /** It is the first listing's that had the lot, so that machines on either side of a postponement agree on it. */
+    Line furtherLine(Wish wish, int twin) {
+        Secrets first = secrets.stream()
+                .filter(it -> key.equals(Optional.of(it.key()))
+                        && it.terms().lot(wish.lot()).isPresent())
+                .findFirst()
+                .orElseThrow();
+        return first.secrets().furtherLine(first.terms().position(wish.lot()), wish.amount(), wish.reference(), twin);
+    }
+
     private Lot lot(String name) {
         return lots.computeIfAbsent(name, _ -> {
-            Map<Line, List<Word>> words = new LinkedHashMap<>();
-            listings.forEach(listing -> listing.on(name)
-                    .forEach((line, some) ->
-                            words.computeIfAbsent(line, _ -> new ArrayList<>()).addAll(some)));
-            Lot lot = new Lot(new LinkedHashMap<>(), new HashMap<>(), new HashMap<>());
-            words.forEach((line, all) -> {
-                lot.lines().put(line, new LineView(this, new LineId(name, line), all));
-                for (Word word : all) {
-                    if (word.mark != Entries.NO_MARK && !word.reference.isEmpty()) {
-                        lot.references().put(word.mark, word.reference);
-                        lot.marks()
-                                .computeIfAbsent(word.reference, _ -> new HashSet<>())
-                                .add(word.mark);
-                    }
+            // The trader was told that a refused word never counts, so a postponement does not bring it back.
+            List<Word> words = listings.stream()
+                    .flatMap(listing -> listing.on(name).values().stream().flatMap(List::stream))
+                    .filter(word -> age(word) == 0 || isVoid(word) || !word.wasRefusedForItself())
+                    .toList();
+            Lot lot = new Lot(
+                    lines(words.stream().filter(word -> !isVoid(word))),
+                    lines(words.stream().filter(this::isVoid)),
+                    new HashMap<>(),
+                    new HashMap<>());
+            for (Word word : words) {
+                if (word.mark != Entries.NO_MARK && !word.reference.isEmpty()) {
+                    lot.references().put(word.mark, word.reference);
+                    lot.marks()
+                            .computeIfAbsent(word.reference, _ -> new HashSet<>())
+                            .add(word.mark);
                 }
-            });
+            }
             return lot;
         });
+    }
+
+    private Map<Line, LineView> lines(Stream<Word> words) {
+        Map<Line, LineView> lines = new LinkedHashMap<>();
+        words.collect(Collectors.groupingBy(word -> word.id, LinkedHashMap::new, Collectors.toList()))
+                .forEach((id, some) -> lines.put(id.line(), new LineView(this, id, some)));
+        return lines;
     }
 }

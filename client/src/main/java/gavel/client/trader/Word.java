@@ -80,6 +80,13 @@ final class Word {
         return !isProven() && (excluded || against.filter(Reason::isFinal).isPresent());
     }
 
+    /** Whether it was refused for good, and not merely cut off by its listing's cancellation. */
+    boolean wasRefusedForItself() {
+        return hasFailed()
+                && against.filter(reason -> reason.isFinal() && reason != Reason.CANCELLED)
+                        .isPresent();
+    }
+
     Optional<Rank> rank() {
         return receipt.map(Receipt::rank).or(() -> revealed.map(it -> it.row().rank()));
     }

@@ -199,11 +199,7 @@ final class PaperAuction {
         }
 
         List<OwnBid> bids() {
-            return setting(Way.CONFIRMED)
-                    .view()
-                    .lines()
-                    .flatMap(line -> line.bid().stream())
-                    .toList();
+            return setting(Way.CONFIRMED).view().bids();
         }
 
         /** As "north 50 acknowledged". */
@@ -269,8 +265,7 @@ final class PaperAuction {
                     setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
             Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE);
             Verdicts verdicts = new Verdicts(planned, words, after, doubt, Optional.empty());
-            alerts = Stream.concat(verdicts.unexpected().stream(), verdicts.undone().stream())
-                    .toList();
+            alerts = verdicts.alerts();
             return verdicts.rows();
         }
 

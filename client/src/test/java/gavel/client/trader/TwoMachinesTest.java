@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -328,15 +329,65 @@ class TwoMachinesTest {
     }
 
     @Test
-    void placingAgainDatesAChangeFromAnOutage() {
+    void placingAgainGivesAChangeFromAnOutageNoNewDateAndSaysSo() {
         main.send(place("north", 100));
         Machine other = auction.machine();
-        other.send(Way.HELD, replace("north", 190));
-        main.send(Way.OUTAGE, replace("north", 50));
+        main.send(Way.OUTAGE, replace("north", 190));
+        other.send(Way.HELD, replace("north", 50));
         auction.postpone();
         main.send(again());
+        assertThat(main.alerts).singleElement().asString().contains("190.00 on north", "give that one again");
         other.send(again());
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void theMorningsFileGivesAChangeFromAnOutageNoNewDate() {
+        main.send(place("north", 100));
+        main.send(Way.OUTAGE, replace("north", 190));
+        auction.machine().send(replace("north", 50));
+        Setting unread = main.settingByStopwatch();
+        main.carryOut(Way.CONFIRMED, unread, Planner.plan(unread, place("north", 100), Consent.NONE));
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aFileHasTheSameLinesOnEitherSideOfAPostponement() {
+        Request file = place(wish("south", 100, "b"), wish("south", 190, "c"));
+        main.send(Way.HELD, file);
+        auction.postpone(500, "south", "north");
+        Machine other = auction.machine();
+        other.send(file);
+        other.send(replace("c", 110));
+        main.send(file);
+        main.send(again());
+        assertThat(auction.standing()).containsExactly("south 100", "south 110");
+    }
+
+    @Test
+    void placingAgainAddsNoBidThatAnotherMachineCouldNotSeeBesideThatMachinesOwn() {
+        main.send(Way.HELD, place(wish("south", 190, "c")), Slip.Kind.FURTHER);
+        auction.postpone();
+        auction.machine().send(place(wish("south", 110, "c")));
+        assertThat(verdicts(main.send(again()))).containsExactly(Verdict.LEFT_OUT);
+        assertThat(auction.standing()).containsExactly("south 110");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRevocationEndsTheBidsOfEarlierListingsTooAndPlacingAgainNamesThem(Other kind) {
+        main.send(place(wish("north", 100, ""), wish("south", 100, "")));
+        auction.postpone();
+        main.send(again(BidName.of("south")));
+        auction.revokeKey();
+        main.keys.add(auction.key);
+        Machine other = other(kind);
+        assertThat(verdicts(other.send(again()))).containsExactly(Verdict.LEFT_OUT, Verdict.LEFT_OUT);
+        assertThat(verdicts(other.send(place("north", 100)))).containsExactly(Verdict.DONE);
+        assertThat(main.list()).containsExactly("north 100 acknowledged", "south 100 excluded");
+        other.send(withdraw("south"));
+        assertThat(other.send(again())).isEmpty();
+        assertThat(auction.standing()).containsExactly("north 100");
     }
 
     @ParameterizedTest
@@ -400,7 +451,7 @@ class TwoMachinesTest {
         thief.carryOut(
                 Way.CONFIRMED,
                 setting,
-                new Planner.Planned(List.of(), List.of(), List.of(), List.of(last), List.of(), Map.of()));
+                new Planner.Planned(List.of(), List.of(), List.of(), List.of(last), List.of(), Set.of(), Map.of()));
         main.send(withdraw("north"));
         auction.revokeKey();
         main.keys.add(auction.key);
