@@ -547,7 +547,7 @@ paths:
         - {name: auction, in: path, required: true, description: A name., schema: {type: string}}
       responses:
         "200":
-          description: It has no proof, so believe 2q - n validators. Names from before two handovers by releases before 3.0.0 are lost.
+          description: It has no proof, so believe 2q - n validators. A cluster that still needs a recall says true of every name.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.InheritedName"}}
             application/vnd.gavel.wire: {}

@@ -5,7 +5,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * The rules for funds and ties, once {@link Precedence} has put each line in order. An entry goes by a number of the
- * caller's, so the tally applies them to its flat tables, and {@link AccountLines} to a list.
+ * caller's, so the tally applies them to its flat tables, and a trader to its own lists.
  */
 public final class LineRules {
     /** In place of an entry's number. */
