@@ -34,7 +34,7 @@ public final class Caller {
     private @Nullable List<Runnable> postponed;
 
     private @Nullable Digest challenge;
-    private volatile Optional<VerifyingKey> provedKey = Optional.empty();
+    private volatile boolean provedAccount;
     private volatile boolean hadReceipt;
 
     Caller(Channel channel, EventLoop loop, ConnectionTable<Caller> table, ConnectionTable<Caller> httpTable) {
@@ -74,20 +74,15 @@ public final class Caller {
         return challenge;
     }
 
-    /** The key of the enrolled account that this connection last proved. */
-    public Optional<VerifyingKey> provedKey() {
-        return provedKey;
-    }
-
     public void proved(VerifyingKey key) {
-        provedKey = Optional.of(key);
+        provedAccount = true;
         table.proved(this, key);
         httpTable.proved(this, key);
     }
 
     /** Whether a receipt would tell anything new of it. */
     public boolean isUnknown() {
-        return !hadReceipt && provedKey.isEmpty();
+        return !hadReceipt && !provedAccount;
     }
 
     /** Whether it is unknown, or past its account's share of the known places. */
