@@ -1,0 +1,39 @@
+# The tests that changed with lines
+
+Making bids into lines removed or renamed 199 tests, and changed many more. A fault test may give way only to one as strict, so a model that wrote
+none of the change compared every test with 3.0.0's. It asked whether a deliberate break explains the difference, and whether the history is still run.
+
+## Weaker, or lost
+
+| test | what had happened | now |
+| --- | --- | --- |
+| `aStampThatEqualsAnAimByChanceIsNotJudgedAsOne` | removed, because its seed gives another day | `AckWatchTest` makes the messages by hand. It fails without the fix |
+| `lotsOpenWhenTheQuorumReturns` | moved to a day with five times the changes, and with reads | both days run. The second adds 30 s |
+| `OldCancellationTest`, and the bid in flight in `MidAuctionUpgradeTest` | no longer looked at the exit code, so a failed list could pass | they do, and the bid must be `won` or `excluded` |
+| a damaged or missing file in a trader's store | removed with that store, which is still read | `OldFoldersTest`, on 3.0.0's folder |
+| the planted bug "a certificate of version 1 taken on trust" | removed, since no simulated day has such batches. The check still guards auctions left open | a direct test for `OldAuctionTest` was written, which fails without the check |
+| seven of the trader's histories | had no transcript | all were written as transcripts. Five passed, and two are below |
+
+In those two, a change arrives but its answer is lost, and its repeat meets the close. A withdrawal that counted then exited with 1, where 3.0.0
+gave 0. A replacement was called `refused`, with no word that the same amount stood. The other five are a resend from a machine whose clock has passed the close,
+a withdrawal from a lot with a second bid, funds that another machine has spent again, a backup without the new key, and a new folder without the old one.
+
+Two gaps remain. No fixture has an auction that 3.0.0 left open under a predecessor's name, so nothing tests that `cancel` and `postpone` still refuse that name.
+And no upgrade test bids in the auction that was left open, because every fixture is from before lines. The first fixture of 4.0.0 needs those steps back.
+
+## Explained by a break
+
+| tests | the break | the history |
+| --- | --- | --- |
+| nine of `RefusalsTest` | counted and undated changes are refused outright. An overridden entry gets a receipt, and no longer `overtaken` | kept, with a book that lags and in the last seconds. They now also check the final status |
+| the upgrade tests' bids in the open auction | it takes no more entries | they expect the refusal, and bid in a new auction. Old rows must now be equal in status too |
+| `OldCancellationTest` expects a count, and not a row | only the folder that sealed an old entry lists it | kept |
+| the board's todo test, that no stage rests on one validator | a validator serves the page, so it can show anything | `BoardRoutesTest` holds `gavel board` to it. A validator's board must say whose word it gives, which is a weaker promise |
+| `BidsAcrossHandoverTest`, `PostponeTest`, `OvertakenOrdersTest` | inherited names and orders with only a date are refused, and `postpone` keeps no notes | each ends in the refusal |
+| `DepositsTest` on equal revisions, `ChangesTest`, `RulesTest` | the lowest slot stands, and an empty line can be withdrawn | in `BookTest`, `ChangesTest` and `ChainRulesTest` |
+| the expired question in `OwnEntriesTest` | a question has no date, so that a wrong clock can read | the wrong validator, auction and key are still refused |
+| the desk's previews, and the titles and notes in files | only a changed row is left out, and unread columns need a mark | kept, with the new endings |
+| the other tests of the trader | listed in [the histories' entry](histories.md) | matched by name with the transcripts and `RunningProgramTest`. Doubtful ones were read in full |
+
+Fourteen planted bugs have other seeds. That loosens nothing, because a seed is only tried first: the search, its limit, the symptom and the clean run of the same day are unchanged.
+The other tests of the core differ only in names, and in how entries and orders are made.
