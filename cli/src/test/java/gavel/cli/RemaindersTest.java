@@ -39,30 +39,6 @@ class RemaindersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each listing gives it another line", withExceptions = History.WrongCharge.class)
-    void aFurtherRowStandsOnceThoughItWasSentOnEitherSideOfAPostponement() throws Exception {
-        play("file-across-postponement");
-    }
-
-    @Test
-    @ExpectedToFail(value = "it is still its line's last word", withExceptions = History.WrongCharge.class)
-    void aRefusedReplacementIsNotPlacedAfterAPostponement() throws Exception {
-        play("refused-change");
-    }
-
-    @Test
-    @ExpectedToFail(value = "it is taken for a repeat of a bid that is void", withExceptions = AssertionError.class)
-    void aBidIsGivenAgainAfterAPostponementAndARevocation() throws Exception {
-        play("revoked-copy");
-    }
-
-    @Test
-    @ExpectedToFail(value = "any higher word is called a later one", withExceptions = AssertionError.class)
-    void anEarlierChangeIsNotCalledALaterOne() throws Exception {
-        play("earlier-called-later");
-    }
-
-    @Test
     @ExpectedToFail(value = "the folder takes its place in the list for fixed", withExceptions = AssertionError.class)
     void anAuctionIsStillKnownAfterALaterOneHasEnded() throws Exception {
         play("moved-auction");
@@ -78,6 +54,12 @@ class RemaindersTest {
     @ExpectedToFail(value = "only the repeat is judged", withExceptions = AssertionError.class)
     void aReplacementThatCountsIsNotCalledRefusedBecauseItsRepeatCameTooLate() throws Exception {
         play("late-repeat-of-replacement");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it follows the folder's own last word on the line", withExceptions = AssertionError.class)
+    void afterAChangeOfKeyAReplacementKeepsItsOwnBidsReferenceAndDeposit() throws Exception {
+        play("other-reference");
     }
 
     private void play(String name) throws Exception {

@@ -178,9 +178,6 @@ class RunningProgramTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a folder's changes are compared by its machine's clock",
-            withExceptions = History.WrongCharge.class)
     void anEarlierChangeDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
         place("north", 100, 500);
         Instant byFastClock = Instant.now().plus(CLEARLY_LATER.multipliedBy(2));
