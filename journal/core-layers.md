@@ -4,7 +4,7 @@
 
 The tick, the storage and the admission of bids are all due for a redesign, and each was hard to change alone.
 
-- `core.lane` was one flat package of 56 classes, so any of them could call any other. `gavel.core` was both its top and its
+- `core.lane` was one flat package of 55 classes, so any of them could call any other. `gavel.core` was both its top and its
   bottom: `Self` imported from `lane` and `fetch`, and they imported `Self`.
 - `Receipts` gathered acks. It also detected overload, partitions and pauses, and throttled share work through two setters on `Self`.
 - About a hundred durations were spread over the classes that used them. Many assume 17 ms ticks, and no test said so.

@@ -152,8 +152,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "replica.votes().setFloor(ownNs)")
                     .in(
                             "core.lane.VoteCollector",
-                            "boolean hasNews() {",
-                            "void setFloor(long timeNs) { latest.clear(); floorNs = timeNs; } boolean hasNews() {"),
+                            "public boolean hasNews() {",
+                            "public void setFloor(long timeNs) { latest.clear(); floorNs = timeNs; } public boolean hasNews() {"),
             bug(
                             "a record that nobody checks",
                             REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote",
