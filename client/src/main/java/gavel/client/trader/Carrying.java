@@ -48,7 +48,7 @@ final class Carrying {
                 .ifPresent(why -> planner.mistake(Optional.empty(), "no bid is known to wait, but " + why));
         view.lines()
                 .filter(line -> !line.all().stream().allMatch(view::counts))
-                .forEach(line -> line.suspect().or(line::top).ifPresent(last -> again(line, last, leftOut)));
+                .forEach(line -> line.last().ifPresent(last -> again(line, last, leftOut)));
         view.voidLines()
                 .filter(line -> line.isLive() && view.on(line.id().lot()).isEmpty())
                 .forEach(this::leaveOut);

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.Comparator;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
@@ -20,7 +21,10 @@ import java.util.stream.Stream;
 final class Catalogue {
     private final Journal journal;
     private final Map<Digest, AuctionInfo> auctions = new HashMap<>();
-    private final NavigableMap<Integer, Digest> positions = new TreeMap<>();
+    
+    /** An auction moves in the cluster's list until it ends, so two may have been heard at one position. */
+    private final Map<Digest, Integer> positions = new HashMap<>();
+
     private final Set<AuctionInfo> written = new HashSet<>();
     private Fact.Admitted admitted = new Fact.Admitted(Optional.empty(), List.of());
 
@@ -28,10 +32,13 @@ final class Catalogue {
         this.journal = new Journal(file);
     }
 
-    /** Oldest first. */
+    /** Those that have ended, and then the others, each oldest first. */
     synchronized List<AuctionInfo> all() {
         journal.unread().forEach(this::apply);
-        return positions.values().stream().map(this::auction).toList();
+        return positions.keySet().stream()
+                .map(this::auction)
+                .sorted(Comparator.comparing((AuctionInfo it) -> !it.hasEnded()).thenComparing(it -> positions.get(it.id())))
+                .toList();
     }
 
     /** Of an auction that has been heard of. */
@@ -40,7 +47,7 @@ final class Catalogue {
     }
 
     synchronized boolean hasPosition(Digest id) {
-        return positions.containsValue(id);
+        return positions.containsKey(id);
     }
 
     synchronized Fact.Admitted admitted() {
@@ -114,7 +121,9 @@ final class Catalogue {
         if (fact instanceof Fact.Heard(int position, AuctionInfo auction)) {
             hear(auction);
             written.add(auction);
-            positions.put(position, auction.id());
+            if (auction.hasEnded() || !hasPosition(auction.id())) {
+                positions.put(auction.id(), position);
+            }
         } else if (fact instanceof Fact.Admitted news) {
             admitted = news;
         }

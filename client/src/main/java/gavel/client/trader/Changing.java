@@ -78,7 +78,7 @@ final class Changing {
             return known ? withdrawn(name) : mistake(name, finder.unknown(name));
         }
         return only(name, found.lines()).flatMap(line -> {
-            Word old = line.top().or(line::suspect).orElseThrow();
+            Word old = line.last().orElseThrow();
             if (old.isWithdrawal()) {
                 return withdrawn(name);
             }
@@ -96,11 +96,7 @@ final class Changing {
             // A deposit that stays was not chosen for this amount, and refusing the amount would tell more than it
             // does.
             List<Slip> slips = Stream.of(
-                            line
-                                    .suspect()
-                                    .filter(Word::isWithdrawal)
-                                    .map(word -> Carrying.oldKey(word, where))
-                                    .stream(),
+                            
                             planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
                             planner
                                     .telling(lot, row.amount(), deposit, where)
@@ -155,7 +151,7 @@ final class Changing {
     }
 
     private Step withdraw(BidName name, LineView line) {
-        Optional<Word> old = line.top().or(line::suspect);
+        Optional<Word> old = line.last();
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
         long mark = old.map(planner::markAfter)
                 .orElseGet(() -> planner.mark(line.id().lot(), reference));

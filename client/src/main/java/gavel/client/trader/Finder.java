@@ -49,19 +49,15 @@ final class Finder {
                 boolean listed = name.which().equals(word.slot.toString())
                         && line.shown().equals(Optional.of(word));
                 boolean present = listed
-                        || line.suspect().filter(word::equals).isPresent()
+                        
                         || ofPresentBid
                                 .computeIfAbsent(word.id, _ -> Set.copyOf(line.ofPresentBid()))
                                 .contains(word);
                 (present ? lines : former).add(line);
             }
         }
-        List<LineView> likeliest = Stream.<Predicate<LineView>>of(LineView::hasOwnBid, LineView::isLive)
-                .map(test -> lines.stream().filter(test).toList())
-                .filter(some -> !some.isEmpty())
-                .findFirst()
-                .orElseGet(() -> List.copyOf(lines));
-        return new Found(likeliest, List.copyOf(former));
+        List<LineView> live = lines.stream().filter(LineView::isLive).toList();
+        return new Found(live.isEmpty() ? List.copyOf(lines) : live, List.copyOf(former));
     }
 
     /** The mistake for a name that finds nothing. */

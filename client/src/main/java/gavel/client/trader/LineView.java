@@ -64,6 +64,11 @@ final class LineView {
         return suspect;
     }
 
+    /** What a name finds, and what a change or a copy goes on from. A suspect word differs only in that a copy needs consent. */
+    Optional<Word> last() {
+        return suspect.or(this::top);
+    }
+
     /** The highest word that is known to count. */
     Optional<Word> firm() {
         return firm;
@@ -86,12 +91,10 @@ final class LineView {
 
     /** Whether there is a bid to change: one that may stand, or that may be placed again. */
     boolean isLive() {
-        return hasOwnBid() || suspect.filter(word -> !word.isWithdrawal()).isPresent();
-    }
-
-    /** The same without what may be a thief's. */
-    boolean hasOwnBid() {
-        return isWanted() || possibleBid().isPresent() || (isUntimed() && shown().isPresent());
+        return isWanted()
+                || possibleBid().isPresent()
+                || (isUntimed() && shown().isPresent())
+                || suspect.filter(word -> !word.isWithdrawal()).isPresent();
     }
 
     /** Whether its last word has to be given again, since it had no time. */
@@ -108,7 +111,7 @@ final class LineView {
 
     /** The words about the line's present bid. A withdrawn line may have been taken by a new one. */
     List<Word> ofPresentBid() {
-        List<Word> said = words.isEmpty() ? all : words;
+        List<Word> said = suspect.isPresent() ? all : words;
         int end = 1;
         while (end < said.size() && continues(said.get(end - 1), said.get(end))) {
             end++;

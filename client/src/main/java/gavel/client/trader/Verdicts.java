@@ -133,7 +133,7 @@ final class Verdicts {
         if (step.action() == Action.LEAVE_OUT) {
             return new Outcome.Row(step, Verdict.LEFT_OUT, line.bid().or(step::from), step.whyLeftOut());
         }
-        Optional<Word> word = Optional.ofNullable(words.get(line.id()));
+        Optional<Word> word = Optional.ofNullable(words.get(line.id())).map(it -> orFirstTry(line, it));
         Judged judged = word.map(it -> judge(line, it))
                 .orElseGet(() -> step.action() == Action.PASS_OVER
                         ? new Judged(Verdict.DONE, Optional.empty())
@@ -160,6 +160,11 @@ final class Verdicts {
                 verdict == Verdict.DONE && step.action() == Action.PASS_OVER ? Verdict.PASSED_OVER : verdict,
                 bid.map(line::bid).map(it -> it.answering(step.reference(), verdict == Verdict.UNCONFIRMED)),
                 judged.why());
+    }
+
+    /** A retry that was refused, as at the close, changes nothing if the same words count already. */
+    private static Word orFirstTry(LineView line, Word word) {
+        return line.firm().filter(firm -> word.hasFailed() && firm.saysTheSame(word)).orElse(word);
     }
 
     /** A higher word that says the same is no override: two machines may have been given one file. */

@@ -402,15 +402,28 @@ class TwoMachinesTest {
     }
 
     @Test
-    void aWithdrawalUnderAnOldKeyIsNotRepricedWithoutConsent() {
+    void aBidThatWasWithdrawnUnderAnOldKeyIsNotRepriced() {
         main.send(place("north", 100));
         auction.machine().send(withdraw("north"));
         auction.changeKey();
         main.keys.add(auction.key);
         auction.postpone();
-        assertThat(main.plan(replace("north", 190), Consent.NONE).unallowed())
-                .extracting(Slip::kind)
-                .containsExactly(Slip.Kind.OLD_KEY);
+        assertThatThrownBy(() -> main.send(replace("north", 190))).hasMessageContaining("was withdrawn");
+    }
+
+    @Test
+    void aReplacementGoesOnFromTheBidThatItNamesThoughTheFoldersOwnHadThatLine() {
+        main.send(place(wish("north", 100, "a")));
+        auction.machine().send(withdraw("a"));
+        auction.machine().send(place(wish("north", 50, "b")));
+        auction.changeKey();
+        main.keys.add(auction.key);
+        auction.postpone();
+        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("was withdrawn");
+        main.send(replace("b", 60));
+        main.send(replace("b", 70));
+        assertThat(main.bids()).extracting(OwnBid::reference).containsExactly("b");
+        assertThat(auction.standing()).containsExactly("north 70");
     }
 
     @Test
