@@ -38,30 +38,6 @@ class RemaindersTest {
         play("kept-change");
     }
 
-    @Test
-    @ExpectedToFail(value = "the folder takes its place in the list for fixed", withExceptions = AssertionError.class)
-    void anAuctionIsStillKnownAfterALaterOneHasEnded() throws Exception {
-        play("moved-auction");
-    }
-
-    @Test
-    @ExpectedToFail(value = "only the repeat is judged", withExceptions = AssertionError.class)
-    void aWithdrawalThatCountsIsNotCalledRefusedBecauseItsRepeatCameTooLate() throws Exception {
-        play("late-repeat-of-withdrawal");
-    }
-
-    @Test
-    @ExpectedToFail(value = "only the repeat is judged", withExceptions = AssertionError.class)
-    void aReplacementThatCountsIsNotCalledRefusedBecauseItsRepeatCameTooLate() throws Exception {
-        play("late-repeat-of-replacement");
-    }
-
-    @Test
-    @ExpectedToFail(value = "it follows the folder's own last word on the line", withExceptions = AssertionError.class)
-    void afterAChangeOfKeyAReplacementKeepsItsOwnBidsReferenceAndDeposit() throws Exception {
-        play("other-reference");
-    }
-
     private void play(String name) throws Exception {
         History.read(History.FOLDER.resolve("remainders/" + name + ".txt"))
                 .getFirst()

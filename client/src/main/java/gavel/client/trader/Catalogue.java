@@ -1,27 +1,25 @@
 package gavel.client.trader;
 
-import java.util.Comparator;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The cluster's auctions and the account's admissions as last heard, so that a change can be stored in an outage. Thread-safe. */
 final class Catalogue {
     private final Journal journal;
     private final Map<Digest, AuctionInfo> auctions = new HashMap<>();
-    
+
     /** An auction moves in the cluster's list until it ends, so two may have been heard at one position. */
     private final Map<Digest, Integer> positions = new HashMap<>();
 
@@ -37,7 +35,8 @@ final class Catalogue {
         journal.unread().forEach(this::apply);
         return positions.keySet().stream()
                 .map(this::auction)
-                .sorted(Comparator.comparing((AuctionInfo it) -> !it.hasEnded()).thenComparing(it -> positions.get(it.id())))
+                .sorted(Comparator.comparing((AuctionInfo it) -> !it.hasEnded())
+                        .thenComparing(it -> positions.get(it.id())))
                 .toList();
     }
 

@@ -96,7 +96,6 @@ final class Changing {
             // A deposit that stays was not chosen for this amount, and refusing the amount would tell more than it
             // does.
             List<Slip> slips = Stream.of(
-                            
                             planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
                             planner
                                     .telling(lot, row.amount(), deposit, where)

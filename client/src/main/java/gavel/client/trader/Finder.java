@@ -13,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,7 +48,6 @@ final class Finder {
                 boolean listed = name.which().equals(word.slot.toString())
                         && line.shown().equals(Optional.of(word));
                 boolean present = listed
-                        
                         || ofPresentBid
                                 .computeIfAbsent(word.id, _ -> Set.copyOf(line.ofPresentBid()))
                                 .contains(word);

@@ -164,7 +164,9 @@ final class Verdicts {
 
     /** A retry that was refused, as at the close, changes nothing if the same words count already. */
     private static Word orFirstTry(LineView line, Word word) {
-        return line.firm().filter(firm -> word.hasFailed() && firm.saysTheSame(word)).orElse(word);
+        return line.firm()
+                .filter(firm -> word.hasFailed() && firm.saysTheSame(word))
+                .orElse(word);
     }
 
     /** A higher word that says the same is no override: two machines may have been given one file. */
