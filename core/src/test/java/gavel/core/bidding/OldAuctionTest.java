@@ -1,8 +1,11 @@
 package gavel.core.bidding;
 
 import static gavel.core.bidding.Batches.ACCOUNT;
+import static gavel.core.bidding.Batches.ALL;
 import static gavel.core.bidding.Batches.AUCTION;
 import static gavel.core.bidding.Batches.CLOSE_MS;
+import static gavel.core.bidding.Batches.CLUSTER;
+import static gavel.core.bidding.Batches.LANE;
 import static gavel.core.bidding.Batches.PENNILESS;
 import static gavel.core.bidding.Batches.affirmation;
 import static gavel.core.bidding.Batches.all;
@@ -11,23 +14,34 @@ import static gavel.core.bidding.Batches.bidOn;
 import static gavel.core.bidding.Batches.certificate;
 import static gavel.core.bidding.Batches.countedChange;
 import static gavel.core.bidding.Batches.first;
+import static gavel.core.bidding.Batches.ns;
 import static gavel.core.bidding.Batches.recording;
 import static gavel.core.bidding.Batches.slot;
 import static gavel.core.bidding.Batches.tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.lane.LaneStore;
 import gavel.core.legacy.OldDeposits;
 import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.quorum.Certificate;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An auction that a release before 4.0.0 left open takes nothing more, and loses nothing. */
 class OldAuctionTest {
@@ -90,6 +104,36 @@ class OldAuctionTest {
         bench.runUntil(CLOSE_MS + 100);
         bench.logCut(tip(one, 20));
         assertThat(bench.firmStampsMs()).containsExactly(20L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBatchOfTheFirstFormatIsKeptOnlyIfTheCertificateInsideItVerifies(boolean forged) {
+        ReceiptHeader below =
+                new ReceiptHeader(AUCTION, 0, LANE, 1, 0, 1, bid.tree().root(), ReceiptHeader.Link.NONE);
+        Digest voted = forged ? Digest.ZERO : below.digest();
+        CertifiedHeader certified = new CertifiedHeader(
+                below,
+                Certificate.of(Bench.PEERS.stream()
+                        .map(peer -> ALL.vote(peer, voted, ns(20)))
+                        .toList()));
+        Entries next = bid(1);
+        ReceiptHeader header =
+                new ReceiptHeader(AUCTION, 0, LANE, 2, 1, 1, next.tree().root(), certified.link(CLUSTER));
+        BatchV1 old = new BatchV1(
+                header,
+                Optional.of(certified),
+                next,
+                ALL.identity(2).sign(new Domain("batch-signature").hash(header.digest())));
+        Bench bench = before.upgraded(
+                Map.of(2, new LaneMemory(CertificateBundle.EMPTY, List.of(), List.of(old.promise()), 0)));
+        bench.run(500);
+
+        bench.hear(2, new LaneMessage.Batches(AUCTION, old.id(), List.of(old)));
+        bench.run(500);
+
+        assertThat(new LaneStore(bench.self.store(), AUCTION).batch(old.id()).isEmpty())
+                .isEqualTo(forged);
     }
 
     @Test
