@@ -28,6 +28,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntrySearchTest extends OnScriptedCluster {
     private static final SigningKey KEY = SigningKey.generate(new Random(1));
@@ -100,21 +102,20 @@ class EntrySearchTest extends OnScriptedCluster {
                         ClusterException.class, e -> assertThat(e.isRefusal()).isTrue());
     }
 
-    @Test
-    void theUsualReadIsOneQuestionToEachOfAQuorumAndBringsTheTime() {
-        List<Digest> many = Stream.generate(new Random(3)::nextLong)
+    /** Each case has its own servers, since a read's spare questions may arrive after it has ended. */
+    @ParameterizedTest
+    @ValueSource(ints = {40, 5_000})
+    void theUsualReadIsOneQuestionToEachOfAQuorumAndBringsTheTime(int count) {
+        List<Digest> known = Stream.generate(new Random(3)::nextLong)
                 .map(prefix -> new Digest(prefix, 0, 0, 0))
-                .limit(5_000)
+                .limit(count)
                 .toList();
-        for (List<Digest> known : List.of(many.subList(0, 40), many)) {
-            servers.heard.clear();
-            servers.script = asked -> answer(asked, known, known.size() == 40 ? List.of(entry(KEY, 1)) : List.of());
-            Client client = network.client();
-            long timeNs = read(client, known).complete().timeNs().orElseThrow();
-            assertThat(client.clock().passedNs().orElseThrow()).isGreaterThanOrEqualTo(timeNs);
-            assertThat(servers.heard).map(Asked::validator).doesNotHaveDuplicates();
-            assertThat(servers.heard).map(Asked::path).containsOnly(Urls.ownEntries(AUCTION));
-        }
+        servers.script = asked -> answer(asked, known, count == 40 ? List.of(entry(KEY, 1)) : List.of());
+        Client client = network.client();
+        long timeNs = read(client, known).complete().timeNs().orElseThrow();
+        assertThat(client.clock().passedNs().orElseThrow()).isGreaterThanOrEqualTo(timeNs);
+        assertThat(servers.heard).map(Asked::validator).doesNotHaveDuplicates();
+        assertThat(servers.heard).map(Asked::path).containsOnly(Urls.ownEntries(AUCTION));
     }
 
     @Test
