@@ -16,10 +16,12 @@ None of this was to change behaviour.
 
 Seeds 1 to 16 of the simulator were replayed with `--messages` before the work and after each of its three commits. That is
 278,576 lines, with every message's time to the microsecond. All three are the same, byte for byte, once the new name
-`CloseMessage` is read as `LaneMessage`.
+`CloseMessage` is read as `LaneMessage`. None of those days has a liar that garbles messages by reflection, so four that do
+(55, 67, 104 and 111) were compared at the end. They differ only in three lines that print the renamed `LaneMemory`.
 
 This is stricter than it looks. A simulated process is charged for each reading of its monotonic clock, so one reading more moves
-every later event. It shaped two decisions below. It does not cover the node's port, whose routes were edited to count answers.
+every later event. It shaped two decisions below. It does not cover the node's port, whose routes were edited to count answers. Nor does it cover
+the planted bugs: one patch still compiled, but took a method's new `public` for its own, and only running it showed that.
 
 ## Packages
 
