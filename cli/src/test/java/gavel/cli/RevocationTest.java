@@ -17,6 +17,7 @@ class RevocationTest extends Market {
         close = "+90s";
         open("robbed");
         ok("bid place north 150");
+        Path stolen = receipt("stolen");
         Path thief = copy();
         ok("bid replace north 400 --account %s", thief);
 
@@ -25,11 +26,17 @@ class RevocationTest extends Market {
         assertThat(ok("exchange change-key robbed %s --revoke", key)).contains("It reached robbed");
         assertThat(ok("exchange change-key robbed %s --revoke", key)).contains("already", "It reached robbed");
         assertStopped(thief, "revoked");
-        ok("bid place north 120");
+        ok("bid place north 130");
+        Path replaced = receipt("replaced");
+        ok("bid replace north 120");
+        Path won = receipt("won");
 
         assertThat(chargedOnceAudited()).isEqualTo("120.00");
         assertThat(json("auction rows north").findValuesAsText("status"))
-                .containsExactlyInAnyOrder("revoked", "revoked", "won");
+                .containsExactlyInAnyOrder("revoked", "revoked", "withdrawn", "won");
+        assertVerdict(stolen, Exit.FAILED, "EXCLUDED", "revoked the key");
+        assertVerdict(replaced, Exit.OK, "OVERRIDDEN", "replaced or withdrew");
+        assertVerdict(won, Exit.OK, "COUNTED", "it won");
     }
 
     @Test
@@ -37,6 +44,7 @@ class RevocationTest extends Market {
         close = "+90s";
         open("barred");
         ok("bid place north 150");
+        Path barred = receipt("barred");
         Path thief = copy();
         ok(
                 "exchange change-key barred %s --planned",
@@ -50,14 +58,14 @@ class RevocationTest extends Market {
 
         assertThat(chargedOnceAudited()).isEqualTo("0.00");
         assertThat(json("auction rows north").findValuesAsText("status")).containsExactly("suspended", "suspended");
+        assertVerdict(barred, Exit.FAILED, "EXCLUDED", "suspended its account");
     }
 
     @Test
     void aReceiptOfACancelledListingGetsAVerdictFromTheClusterOrALaterExport() throws IOException {
         open("moved");
         ok("bid place north 150");
-        Path receipt = folder.resolve("moved.json");
-        ok("bid receipt north --out %s", receipt);
+        Path receipt = receipt("moved");
         ok("exchange postpone %s --name moved --close +90s --earlier --reason Fog", file("lots", LOTS));
         assertThat(chargedOnceAudited()).isEqualTo("0.00");
 
@@ -65,6 +73,18 @@ class RevocationTest extends Market {
             assertThat(ran.exit()).as(ran.toString()).isEqualTo(Exit.FAILED.code());
             assertThat(ran.out()).contains("CANCELLED", "Fog");
         }
+    }
+
+    private Path receipt(String label) {
+        Path receipt = folder.resolve(label + ".json");
+        ok("bid receipt north --out %s", receipt);
+        return receipt;
+    }
+
+    private void assertVerdict(Path receipt, Exit exit, String verdict, String why) {
+        Ran ran = run("audit receipt %s %s", receipt, export());
+        assertThat(ran.exit()).as(ran.toString()).isEqualTo(exit.code());
+        assertThat(ran.out()).startsWith(verdict).contains(why);
     }
 
     private void assertStopped(Path thief, String why) {

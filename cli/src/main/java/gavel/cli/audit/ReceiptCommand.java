@@ -21,8 +21,8 @@ import picocli.CommandLine.Parameters;
         name = "receipt",
         description = {
             "Settle \"my bid was lost\" offline, from the trader's receipt and an export.",
-            "It exits 0 if the bid was counted, and 2 if the export is damaged. It exits 1 if the bid was lost, its listing"
-                    + " was cancelled or the receipt is false."
+            "It exits 0 if the bid was counted or the account overrode it, and 2 if the export is damaged. It exits 1 if the"
+                    + " bid was excluded or lost, its listing was cancelled or the receipt is false."
         },
         footer = "  gavel audit receipt receipt.json monday-export")
 final class ReceiptCommand extends Action {
@@ -60,8 +60,8 @@ final class ReceiptCommand extends Action {
                             row.status()));
         });
         return switch (complaint.verdict()) {
-            case COUNTED -> Exit.OK;
-            case LOST, CANCELLED, FALSE_RECEIPT -> Exit.FAILED;
+            case COUNTED, OVERRIDDEN -> Exit.OK;
+            case EXCLUDED, LOST, CANCELLED, FALSE_RECEIPT -> Exit.FAILED;
             case UNDECIDED -> Exit.BAD_INPUT;
         };
     }

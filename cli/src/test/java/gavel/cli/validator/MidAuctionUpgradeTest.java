@@ -118,7 +118,7 @@ class MidAuctionUpgradeTest {
                 .contains("tied,sold,anna,190.00,0.00,4,", "last,sold,anna,150.00,0.00,2,");
 
         admin.restartAt(Instant.now(), CONFIGS);
-        assertAuditedWithEveryReceiptCounted();
+        assertAuditedWithEveryReceiptHonoured();
         assertThat(admin.ok("bid list --auction open" + as("cora"))).contains("won", "lost");
         // It had no receipt, so it counts only if some disk had its certificate. Its trader must be told which.
         boolean inFlightCounts = results().contains("in-flight,sold,emil,77.00,0.00,1,");
@@ -161,7 +161,7 @@ class MidAuctionUpgradeTest {
         }
 
         admin.restartAt(Instant.now(), CONFIGS);
-        assertAuditedWithEveryReceiptCounted();
+        assertAuditedWithEveryReceiptHonoured();
     }
 
     @Test
@@ -182,14 +182,14 @@ class MidAuctionUpgradeTest {
         return admin.ok("auction results --wait --csv --auction open" + CLUSTER);
     }
 
-    private void assertAuditedWithEveryReceiptCounted() throws IOException {
+    private void assertAuditedWithEveryReceiptHonoured() throws IOException {
         admin.ok("audit export open --out @open" + EXCHANGE);
         admin.ok("audit @export --chain @audits.json" + CLUSTER);
         assertThat(admin.ok("audit @open --chain @audits.json" + CLUSTER)).endsWith("PASSED\n");
         assertThat(Folders.walk(folder).stream().filter(file -> file.toString().endsWith(".receipt")))
                 .hasSize(15)
                 .allSatisfy(receipt -> assertThat(admin.ok("audit receipt " + receipt + " @open" + CLUSTER))
-                        .contains("COUNTED"));
+                        .matches("(?s)(COUNTED:.*Status +(won|lost|applied)|OVERRIDDEN:.*Status +withdrawn)\\s*"));
     }
 
     private List<String> rowsThen(String lot) {

@@ -20,12 +20,16 @@ import java.util.Optional;
 /**
  * The answer to "my bid was lost". A receipt names a place in a lane, so it needs neither the bid nor the trader's word.
  *
- * @param row the slot's row, if it was counted
+ * @param row the slot's row, if it has one
  */
 public record Complaint(Verdict verdict, Digest slot, String reason, Optional<RevealedRow> row) {
     public enum Verdict {
-        /** The receipt is real, and its bid is in the revealed set at that rank or an earlier one. */
+        /** The receipt is real and was honoured, and its bid competed or its withdrawal stood. */
         COUNTED,
+        /** The receipt is real and was honoured, and the account replaced or withdrew the bid. */
+        OVERRIDDEN,
+        /** The receipt is real and was honoured, but the auction's rules left its entry out. */
+        EXCLUDED,
         /** The receipt is real, and the validators did not honour it. */
         LOST,
         /** The validators never issued this receipt for this slot. */
@@ -103,7 +107,7 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
             Optional<RevealedRow> row =
                     claim.proof().under(Settled.read(cluster, export, auction).summary(), claim.slot());
             return row.isPresent()
-                    ? new Complaint(Verdict.COUNTED, claim.slot(), "it is in the signed rows", row)
+                    ? honoured(row.get())
                     : of(Verdict.LOST, claim, "a quorum signed a result with this row, and another was settled");
         } catch (Fault fault) {
             return of(Verdict.UNDECIDED, claim, fault.finding().detail());
@@ -169,8 +173,30 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                     "its row ranks later than the receipt, or denies its signature",
                     Optional.of(row));
         }
-        return new Complaint(
-                Verdict.COUNTED, claim.slot(), "it is in the cut and in the signed rows", Optional.of(row));
+        return honoured(row);
+    }
+
+    /** A receipt promises a row. Whether the bid then counted is the row's to say. */
+    private static Complaint honoured(RevealedRow row) {
+        Verdict verdict = switch (row.status()) {
+            case WON, LOST, APPLIED -> Verdict.COUNTED;
+            case WITHDRAWN -> Verdict.OVERRIDDEN;
+            case REVOKED, SUSPENDED, UNFUNDED, OVER_DEPOSIT, UNOPENABLE, BAD_SIGNATURE, VOID -> Verdict.EXCLUDED;
+        };
+        String fate = switch (row.status()) {
+            case WON -> "and it won";
+            case LOST -> "and it competed without winning";
+            case APPLIED -> "and the withdrawal took effect";
+            case WITHDRAWN -> "but the account replaced or withdrew it";
+            case REVOKED -> "but the exchange revoked the key that signed it";
+            case SUSPENDED -> "but the exchange suspended its account";
+            case UNFUNDED -> "but its deposit did not fit the account's funds";
+            case OVER_DEPOSIT -> "but its amount exceeds its deposit";
+            case UNOPENABLE -> "but its proof or its content is bad";
+            case BAD_SIGNATURE -> "but no key that may bid in this auction signed it";
+            case VOID -> "but it changed nothing, since it was overridden or has a form that the auction does not take";
+        };
+        return new Complaint(verdict, row.slot(), "it is in the signed rows, " + fate, Optional.of(row));
     }
 
     private static Complaint of(Verdict verdict, Evidence claim, String reason) {
