@@ -7,12 +7,15 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
+import gavel.client.trader.Progress;
 import gavel.client.sheet.Report;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Caveats;
 import gavel.client.trader.Trader;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.file.KeyFile;
@@ -104,15 +107,16 @@ public final class AccountCommand {
         }
     }
 
-    @Command(name = "show", description = "Show the account's funds.", footer = "  gavel account show --account hydro")
+    @Command(name = "show", description = "Show the account's funds. It exits with 1 if the deposits exceed them.", footer = "  gavel account show --account hydro")
     static final class Show extends TraderAction {
-        record Funds(Balance balance, Money free, Optional<Digest> handedOverTo) {}
+        record Funds(Balance balance, Money free, Optional<Money> excess, Optional<Digest> handedOverTo) {}
 
         @Override
         protected Exit run(Client client, Trader trader) {
             var successor = client.reader().successor();
-            Balance balance = trader.countedAccount().balance();
-            Funds funds = new Funds(balance, balance.free(), Futures.await(successor));
+            AccountInfo account = trader.countedAccount();
+            Balance balance = account.balance();
+            Funds funds = new Funds(balance, balance.free(), excess(trader, account), Futures.await(successor));
             print(funds, out -> {
                 funds.handedOverTo()
                         .ifPresent(heir -> out.println("This cluster has handed over to cluster " + heir
@@ -121,12 +125,29 @@ public final class AccountCommand {
                 String line = "  %-18s %18s%n";
                 out.printf(line, "free", balance.free());
                 out.printf(line, "held as deposits", balance.held());
+                funds.excess().ifPresent(excess -> out.printf(line, "overdrawn by", excess));
                 out.printf(line, "charged so far", balance.charged());
                 out.printf(line, "paid out so far", balance.paidOut());
                 out.printf(line, "waiting payouts", balance.pendingPayouts());
                 balance.deposit().ifPresent(flat -> out.printf(line, "flat deposit", flat));
             });
-            return unlessOutOfDate(client);
+            Exit freshness = unlessOutOfDate(client);
+            if (funds.excess().isEmpty()) {
+                return freshness;
+            }
+            remark(Caveats.overdraft(funds.excess().get()));
+            return Exit.FAILED;
+        }
+
+        /** The balance alone cannot tell, since a waiting payout's money still serves the auctions listed before it. */
+        private static Optional<Money> excess(Trader trader, AccountInfo account) {
+            if (account.balance().held().compareTo(account.balance().funds()) <= 0) {
+                return Optional.empty();
+            }
+            return trader.auctions().stream()
+                    .filter(auction -> account.admission(auction.id()).isPresent())
+                    .findFirst()
+                    .flatMap(auction -> trader.bids(auction).statement(Progress.NONE).caveats().excess());
         }
     }
 

@@ -12,4 +12,10 @@ import java.util.Optional;
  * @param alerts sentences on what the trader has to put right, among them the excess, and a refusal to be read at all
  * @param notes sentences on trouble that changes no answer, such as a cache that could not be written
  */
-public record Caveats(Optional<String> doubt, Optional<Money> excess, List<String> alerts, List<String> notes) {}
+public record Caveats(Optional<String> doubt, Optional<Money> excess, List<String> alerts, List<String> notes) {
+    /** The alert that goes with an excess. */
+    public static String overdraft(Money excess) {
+        return "the account's deposits exceed its funds by " + excess
+                + ", so some bids may be unfunded: withdraw some, or lower their deposits";
+    }
+}

@@ -102,9 +102,7 @@ final class OwnAuction {
     Caveats caveats(View view, Survey.Reading reading, List<String> moreAlerts, List<String> unwritten) {
         Optional<Money> excess = funds(reading, Optional.empty()).excess().filter(_ -> !info().hasEnded());
         List<String> alerts = new ArrayList<>(moreAlerts);
-        excess.ifPresent(money -> alerts.add(("the account's deposits exceed its funds by %s, so some bids may be"
-                        + " unfunded: withdraw some, or lower their deposits")
-                .formatted(money)));
+        excess.map(Caveats::overdraft).ifPresent(alerts::add);
         reading.refusal()
                 .ifPresent(refusal ->
                         alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));

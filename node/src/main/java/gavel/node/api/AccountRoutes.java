@@ -128,9 +128,7 @@ final class AccountRoutes {
     private Balance balance(int number) {
         Account account = backend.ledger().account(number);
         long heldCents = backend.validator().heldCents(number);
-        // Not capped at the free funds: a waiting payout leaves its money to the auctions listed before it.
-        return Balance.of(
-                account, new Money(Math.min(heldCents, account.balance().cents())));
+        return Balance.of(account, new Money(Math.min(heldCents, Money.MAX_CENTS)));
     }
 
     private List<AccountInfo.Admission> admissions(int number) {

@@ -10,8 +10,8 @@ import java.util.Optional;
  *
  * @param deposit what its clients put down on a lot that lists no deposit
  * @param funds what it can bid with, held or not. Payouts that wait for an auction are left out
- * @param held its deposits in unsettled auctions. Before a close entry, that is one validator's view. It can
- *     exceed {@code funds} while a payout waits
+ * @param held its deposits in unsettled auctions. Before a close entry, that is one validator's view. It exceeds
+ *     {@code funds} if the account is overdrawn, and may while a payout waits
  * @param charged all that it has ever paid for lots
  */
 public record Balance(
@@ -39,6 +39,11 @@ public record Balance(
 
     public Money free() {
         return new Money(Math.max(0, funds.cents() - held.cents()));
+    }
+
+    /** Whether its deposits exceed all its money, including what waits to be paid out. */
+    public boolean overdrawn() {
+        return held.cents() > funds.cents() + pendingPayouts.cents();
     }
 
     public Balance withHeld(Money other) {

@@ -130,7 +130,8 @@ final class Aftermath {
                 .map(balance -> new BalanceRow(
                         balance.account(),
                         balance.free().cents(),
-                        balance.held().cents(),
+                        // The record says where the money is, and an overdraft is no money.
+                        Math.min(balance.held().cents(), balance.funds().cents()),
                         balance.charged().cents()))
                 .toList();
     }
