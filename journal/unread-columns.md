@@ -25,9 +25,12 @@ The cost is that every file with a column of its own fails once, with a message 
 ## Titles and notes
 
 Refusing every title would be the simplest rule, but titles are ordinary. A bid needs two cells, so a line with one cell cannot
-be a bid, and that is now the whole test. A line with more cells is refused wherever it stands above the header, unless it begins with `# `. The mark needs
-its space because `#1` is a likely name for a lot. A title that names another currency is refused, by ISO 4217's codes and
-Unicode's signs. One that says "in thousands" in words is not understood, and the manual says that titles are not read.
+be a bid, and needs no other test for that. A line with more cells is refused wherever it stands above the header, unless it begins with `# `. The mark needs
+its space because `#1` is a likely name for a lot.
+
+A title can also change what the amounts mean. The first rule refused ISO 4217's codes and Unicode's currency signs, and so passed "in thousands",
+"in cents", "TEUR" and "in pounds". A longer list of such words would fail as the list of columns did. The list now goes the other way: an unmarked
+title may have only dates, euros and about twenty English words that cannot give a scale. Any other title fails once, with a message that shows the mark.
 
 No test can tell a note of two lines with a comma from two rows between stray quotes, since they are the same bytes. So it is
 refused, and the code that tried to tell them apart is gone. An xlsx file has no such doubt and may hold such a note.

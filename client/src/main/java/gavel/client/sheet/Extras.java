@@ -1,14 +1,15 @@
 package gavel.client.sheet;
 
-import java.util.Currency;
+import java.time.DayOfWeek;
+import java.time.Month;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a file may hold besides the cells that are read. A price, a quantity or a currency beside an amount changes what
@@ -20,7 +21,17 @@ final class Extras {
     private static final Set<String> HARMLESS =
             Set.of("note", "notes", "comment", "comments", "remark", "remarks", CURRENCY);
     private static final Pattern EUROS = Pattern.compile("(?i)(" + Decimals.EUROS + ")?");
-    private static final Pattern SIGN_OR_CODE = Pattern.compile("[\\p{Sc}&&[^€]]|\\b(?!EUR)[A-Z]{3}\\b");
+
+    /** What a title may say unmarked: what the file is, for which day, and that it is in euros. No number may scale those. */
+    private static final Pattern PLAIN_TITLE = Pattern.compile("(?iu)(?<!\\p{L})(%s)(?![\\p{L}0-9])|[\\s,.:;()/–-]"
+            .formatted(String.join(
+                    "|",
+                    Decimals.EUROS,
+                    "(bid|offer|lot|reserve|account|credit|payout|price|amount|auction)s?|for|of|on|the|our|CES?T|UTC",
+                    "(?<![0-9])(20[0-9]{2}|[0-9]{1,2}(st|nd|rd|th)?)(?! ?(eur|€))",
+                    Stream.concat(Stream.of(DayOfWeek.values()), Stream.of(Month.values()))
+                            .map(Enum::name)
+                            .collect(Collectors.joining("|")))));
 
     /** A comment, or the line by which Excel is told the separator. */
     private static final Pattern MARKED_LINE = Pattern.compile("#( .*)?|sep=.?");
@@ -61,7 +72,8 @@ final class Extras {
 
     /**
      * A sort that takes the header for a row leaves rows above it. A line there is a title only if it cannot be a whole
-     * row: it fills one cell, and that is too little to be read.
+     * row: it fills one cell, and that is too little to be read. It could still give a scale or a currency, in any
+     * language, so all its words must be known.
      */
     static Optional<String> faultOfTitle(Grid.Line line, Predicate<Grid.Line> readsAsRow) {
         List<String> filled = line.cells().stream()
@@ -76,14 +88,12 @@ final class Extras {
                             + " with # and a space, as in %s")
                     .formatted(Texts.quote("# " + filled.getFirst())));
         }
-        return SIGN_OR_CODE
-                .matcher(filled.getFirst())
-                .results()
-                .map(MatchResult::group)
-                .filter(Extras::isCurrency)
-                .findFirst()
-                .map(currency -> "this title names the currency " + currency + ", but all money must be in euros."
-                        + " If it is, begin the title with # and a space");
+        if (PLAIN_TITLE.matcher(Texts.visible(filled.getFirst())).replaceAll("").isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(("this title would be passed over, and may change what the amounts mean. If they are in euros,"
+                        + " and not in thousands or cents, begin it with # and a space, as in %s")
+                .formatted(Texts.quote("# " + filled.getFirst())));
     }
 
     private static boolean isAllowed(String heading, Sheet.Layout<?> layout) {
@@ -92,11 +102,5 @@ final class Extras {
                 || HARMLESS.contains(heading)
                 || layout.columns().contains(heading)
                 || layout.passed().contains(heading);
-    }
-
-    private static boolean isCurrency(String signOrCode) {
-        return signOrCode.length() < 3
-                || Currency.availableCurrencies()
-                        .anyMatch(currency -> currency.getCurrencyCode().equals(signOrCode));
     }
 }

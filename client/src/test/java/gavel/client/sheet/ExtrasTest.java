@@ -42,11 +42,36 @@ class ExtrasTest {
             lot;amount;currency/a;1;kEUR        | "kEUR" is not euros
             lot;amount;/a;1;GBP                 | row 2: "GBP" is in a column with no heading
             ,lot,amount/0,a,1                   | row 2: "0" is in a column with no heading
-            Bids in GBP//lot;amount/a;1         | row 1: this title names the currency GBP
-            Prices ($)/lot;amount/a;1           | row 1: this title names the currency $
+            Bids in GBP//lot;amount/a;1         | row 1: this title would be passed over
+            Prices ($)/lot;amount/a;1           | row 1: this title would be passed over
             """)
     void anotherCurrencyOrACellWithNoHeadingIsRefused(String lines, String message) {
         assertThatThrownBy(() -> read(lines)).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Bids in thousands",
+                "Amounts in cents",
+                "Bids in euro cents",
+                "Gebote in Tausend",
+                "Bids (TEUR)",
+                "Bids, k€",
+                "Prices in EUR m",
+                "Bids in EUR '000",
+                "Bids (EUR 000)",
+                "Bids, 1000 EUR",
+                "Bids, 1 000 EUR",
+                "Bids, 10 EUR",
+                "Bids x100",
+                "Bids in pounds",
+                "単位：千円"
+            })
+    void aTitleThatMayGiveAScaleMustBeMarked(String title) {
+        assertThatThrownBy(() -> read(title + "/lot;amount/a;98"))
+                .hasMessageContainingAll("row 1: this title would be passed over", "\"# " + title + '"');
+        assertThat(read("# " + title + "/lot;amount/a;98")).isEqualTo("a 98.00 -");
     }
 
     @Test
@@ -64,6 +89,7 @@ class ExtrasTest {
                 "lot;amount;;/a;98;;",
                 "lot,amount,deposit,reference,state,stamp,slot,auction,version/a,98,,,acknowledged,,abcdef,00,1",
                 "Bids for 1 March, in EUR (CET)/lot;amount/a;98",
+                "Bids for Monday, 2027-03-01/lot;amount/a;98",
                 ";Bids;/;;/;lot;amount/;a;98",
                 "# Year;2027/# GBP desk/lot;amount/a;98",
                 "\"Bids for March 1, 2027\"/lot,amount/a,98",

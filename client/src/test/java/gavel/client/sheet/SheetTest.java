@@ -45,7 +45,7 @@ class SheetTest {
                 "Lot,Amount [EUR/MWh],Reference\n\u200e007,1234.4999999999998,Müller €".getBytes(UTF_8),
                 "lot;amount in € per MW;reference\n\uFEFFlot;amount;reference\n007;1234,5;Müller €".getBytes(UTF_8),
                 "lot,amount,reference\nLot,Amount,Reference\n007,1234.5,Müller €".getBytes(UTF_8),
-                "sep=;\r\nGebote, \"März\";;\r\n;;\r\nReference;LOT ;Amount (EUR);\r\n\r\nMüller €;007;1.234,50 €;\r\n;;;\r\n"
+                "sep=;\r\n# Gebote, \"März\";;\r\n;;\r\nReference;LOT ;Amount (EUR);\r\n\r\nMüller €;007;1.234,50 €;\r\n;;;\r\n"
                         .getBytes(Charset.forName("windows-1252")),
                 "\uFEFFlot\tnote\tamount\treference\r\n007\ta;b,c\t1234,5\t\"Müller\n€\"\r\n".getBytes(UTF_16LE),
                 workbook(book -> {
