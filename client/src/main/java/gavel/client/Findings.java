@@ -79,7 +79,7 @@ final class Findings {
     synchronized FoundEntries report(OptionalLong timeNs, Optional<ClusterException> shortfall) {
         return new FoundEntries(
                 Entries.concat(List.copyOf(found.values())),
-                vouched(keys -> keys.suspended() ? keys.all() : keys.revoked()),
+                vouched(AuctionKeys::voided),
                 vouched(keys -> keys.suspended() ? List.of() : List.of(keys.key())).stream()
                         .findAny(),
                 denyingLines.cardinality() < overlap,

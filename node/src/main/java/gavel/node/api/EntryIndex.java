@@ -98,6 +98,15 @@ final class EntryIndex {
             sorted = 0;
         }
 
+        void keepFirst(int most) {
+            if (count > most) {
+                forged.clear(most, count);
+                count = most;
+                prefixes = SlotPrefixes.NONE;
+                sorted = 0;
+            }
+        }
+
         /** All but the known forgeries, going round from {@code first}. */
         IntStream from(int first) {
             return IntStream.range(0, count).map(i -> (first + i) % count).filter(place -> !forged.get(place));
@@ -137,6 +146,11 @@ final class EntryIndex {
             }
             batches.add(new Source(batch.id(), new WeakReference<>(entries)));
         }
+    }
+
+    /** Forgets all but the first few entries of keys that are void, which they are for good. */
+    void trim(List<VerifyingKey> voided) {
+        placesOf(voided).forEach(places -> places.keepFirst(Limits.VOID_ENTRIES));
     }
 
     /** The sums of the prefixes under these keys. */

@@ -199,6 +199,7 @@ final class OwnEntryRoute {
 
     private Replies.OwnEntries answer(Granted granted, EntryIndex index) {
         EntryQuestion.Body question = granted.asked().question().body();
+        index.trim(granted.keys().voided());
         List<VerifyingKey> keys = granted.keys().all();
         byte[] sums = BitSet.valueOf(question.groups()).isEmpty() ? index.sums(keys, question.salt()) : new byte[0];
         EntryIndex.Page page = sums.length > 0

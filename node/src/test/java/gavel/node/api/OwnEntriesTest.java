@@ -32,6 +32,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,27 @@ class OwnEntriesTest extends OnFourNodes {
         assertThat(account("dora", next).admission(auction)).isEmpty();
         assertThat(read(auction, next, List.of()).complete().voided())
                 .containsExactlyInAnyOrder(stolen.verifyingKey(), next.verifyingKey());
+    }
+
+    @Test
+    void aThiefsFloodDoesNotLengthenTheNextKeysRead() {
+        SigningKey stolen = SigningKey.generate(RANDOM);
+        SigningKey next = SigningKey.generate(RANDOM);
+        enrol("edda", stolen);
+        Bidding bidding = list("flood", Duration.ofHours(1));
+        Digest auction = bidding.sealer().auction();
+        Entries first = freeBids(bidding, stolen, 1, Limits.VOID_ENTRIES);
+        place(bidding, first);
+        place(bidding, freeBids(bidding, stolen, first.count() + 1, 3 * Limits.VOID_ENTRIES));
+        exchange.revoke("edda", next.verifyingKey()).outcome().join();
+        Entries own = freeBids(bidding, next, 1, Limits.VOID_ENTRIES + 1);
+        place(bidding, own);
+
+        List<Digest> found = unknown(auction, next, List.of());
+        assertThat(Set.copyOf(found).containsAll(slots(auction, own))).isTrue();
+        // Validators may differ on which came first.
+        assertThat(found.size() - own.count()).isBetween(Limits.VOID_ENTRIES, 3 * Limits.VOID_ENTRIES);
+        exchange.cancel(auction, "done").outcome().join();
     }
 
     /** Its entries, its balance and a proof on a connection. */

@@ -16,6 +16,9 @@ public final class Limits {
     /** An account's own entries in one reply. */
     public static final int OWN_ENTRIES = 4_096;
 
+    /** The most that a validator lists of a revoked or suspended key's entries, so that a thief cannot slow the next key. */
+    public static final int VOID_ENTRIES = 1_024;
+
     public static final int ORDER_BYTES = 16 << 20;
     public static final int AUCTIONS_PER_PAGE = 100;
     public static final int ACCOUNTS_PER_PAGE = 2_000;

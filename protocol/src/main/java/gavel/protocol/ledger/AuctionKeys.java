@@ -36,6 +36,11 @@ public record AuctionKeys(VerifyingKey key, List<VerifyingKey> revoked, boolean 
         return Stream.concat(revoked.stream(), Stream.of(key)).toList();
     }
 
+    /** Those whose entries do not count. */
+    public List<VerifyingKey> voided() {
+        return suspended ? all() : revoked;
+    }
+
     public KeyStatus status(VerifyingKey candidate) {
         if (key.equals(candidate)) {
             return suspended ? KeyStatus.SUSPENDED : KeyStatus.ADMITTED;
