@@ -35,6 +35,28 @@ is in nobody's way.
 A validator's "I hold it" is one boolean. A list of auctions would say more, but 3.0.0's `cancel` could not read it. So it is true only if no auction that closes after the order's date
 has a cut yet, here or in a block that this validator voted for.
 
+## Two revocations in one outage
+
+Both are signed at one height, so the first to be logged used to overtake the second, and the key that the second was meant to revoke went on bidding.
+
+| option | verdict |
+| --- | --- |
+| A holder of the first does not claim to hold the second | Tried first. The exchange still had to come back at the right moment, and a validator that had missed the first promised in vain |
+| The second names the first | The client can name only what the validators in reach have seen, so the same promise fails |
+| The later date is not overtaken | Chosen. No release has logged a revocation, so old logs are untouched |
+
+By itself that would let a stray attempt from a fast clock undo a revocation that was confirmed afterwards. So only an order that took effect
+gives way, and the client follows it with a repeat, which overtakes by height as ever. That costs one more block.
+
+What remains takes a clock that is wrong by more than the time between the two commands, and holders of the second that never heard of the first
+(`HeldBarsTest.aRevocationThatASlowClockDatedIsNotPromisedInVain`).
+
+## A thief's flood
+
+After a thief had sent 100,000 entries, the new key's first bid took about 16 s, because its read fetched and checked them all. No rule needs a void
+entry, but a trader wants to see what it must send again. So a validator lists only the first 1,024 of a void key, which are the likeliest to be the trader's own.
+Letting a bid go before the read ends would have left every list as slow.
+
 ## Where it is kept
 
 An account's encoding is fixed by old checkpoints, so bars are a new last part of the snapshot, present only once there is one or a new listing. Old logs lead to their old bytes.

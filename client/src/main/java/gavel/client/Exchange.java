@@ -85,7 +85,19 @@ public final class Exchange {
 
     /** Revokes every key of the account but this one, also in the open auctions that its {@link Outcome.Barred} names. */
     public UrgentOrder revoke(String account, VerifyingKey replacement) {
-        return urgently(new Instruction.Revoke(account, replacement));
+        Instruction revoke = new Instruction.Revoke(account, replacement);
+        UrgentOrder sent = urgently(revoke);
+        return new UrgentOrder(Futures.then(sent.outcome(), outcome -> madeFinal(revoke, outcome)), sent.holders());
+    }
+
+    /**
+     * An earlier revocation that a fast clock dated may still wait somewhere, and would pass for a later one. A repeat
+     * overtakes it, or is refused if it has come in between.
+     */
+    private CompletableFuture<Outcome> madeFinal(Instruction revoke, Outcome outcome) {
+        return outcome instanceof Outcome.Barred barred && !barred.repeated()
+                ? Futures.map(order(revoke), repeat -> repeat instanceof Outcome.Refused ? repeat : outcome)
+                : CompletableFuture.completedFuture(outcome);
     }
 
     /** Gives the order to every validator, so that they hold it even while they lack a quorum. */

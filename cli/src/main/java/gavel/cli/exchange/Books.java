@@ -70,7 +70,10 @@ final class Books {
                                     Words.count(balances.size(), "account"),
                                     Words.sum(balances.stream().map(Balance::free)),
                                     Words.sum(balances.stream().map(Balance::held))));
-            List<String> overdrawn = balances.stream().filter(Balance::overdrawn).map(Balance::account).toList();
+            List<String> overdrawn = balances.stream()
+                    .filter(Balance::overdrawn)
+                    .map(Balance::account)
+                    .toList();
             if (!overdrawn.isEmpty()) {
                 note("The deposits of these accounts exceed their funds, so some of their bids may be unfunded: "
                         + String.join(", ", overdrawn) + ".");

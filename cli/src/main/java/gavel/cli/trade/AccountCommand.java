@@ -7,10 +7,10 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.trader.Progress;
 import gavel.client.sheet.Report;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Caveats;
+import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
@@ -107,7 +107,10 @@ public final class AccountCommand {
         }
     }
 
-    @Command(name = "show", description = "Show the account's funds. It exits with 1 if the deposits exceed them.", footer = "  gavel account show --account hydro")
+    @Command(
+            name = "show",
+            description = "Show the account's funds. It exits with 1 if the deposits exceed them.",
+            footer = "  gavel account show --account hydro")
     static final class Show extends TraderAction {
         record Funds(Balance balance, Money free, Optional<Money> excess, Optional<Digest> handedOverTo) {}
 
@@ -147,7 +150,10 @@ public final class AccountCommand {
             return trader.auctions().stream()
                     .filter(auction -> account.admission(auction.id()).isPresent())
                     .findFirst()
-                    .flatMap(auction -> trader.bids(auction).statement(Progress.NONE).caveats().excess());
+                    .flatMap(auction -> trader.bids(auction)
+                            .statement(Progress.NONE)
+                            .caveats()
+                            .excess());
         }
     }
 

@@ -91,9 +91,10 @@ final class Extras {
         if (PLAIN_TITLE.matcher(Texts.visible(filled.getFirst())).replaceAll("").isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(("this title would be passed over, and may change what the amounts mean. If they are in euros,"
-                        + " and not in thousands or cents, begin it with # and a space, as in %s")
-                .formatted(Texts.quote("# " + filled.getFirst())));
+        return Optional.of(
+                ("this title would be passed over, and may change what the amounts mean. If they are in euros,"
+                                + " and not in thousands or cents, begin it with # and a space, as in %s")
+                        .formatted(Texts.quote("# " + filled.getFirst())));
     }
 
     private static boolean isAllowed(String heading, Sheet.Layout<?> layout) {

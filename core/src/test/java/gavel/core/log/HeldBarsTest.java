@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
 class HeldBarsTest {
     private static final long CLOSE_NS = 1_000_000;
     private static final long HEIGHT = 3;
     private static final Instruction REVOKE = new Instruction.Revoke("alice", key(2));
+    private static final Instruction REVOKE_AGAIN = new Instruction.Revoke("alice", key(3));
 
     private final Market market = new Market(TestCluster.of(7, 5, 1));
     private final LogNet net = new LogNet(market.keys);
@@ -75,13 +77,38 @@ class HeldBarsTest {
     }
 
     @Test
-    void nobodyClaimsToHoldARevocationThatAnEarlierOneWillOvertake() {
+    void theLaterOfTwoHeldRevocationsNamesTheKeyThatCounts() {
         IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
         assertThat(hold(signed(CLOSE_NS - 2, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(true);
-        Order second = signed(CLOSE_NS - 1, HEIGHT, new Instruction.Revoke("alice", key(3)));
-        assertThat(hold(second, 1, 2, 3, 4)).containsOnly(false);
+        assertThat(hold(signed(CLOSE_NS - 1, HEIGHT, REVOKE_AGAIN), 1, 2, 3, 4)).containsOnly(true);
         net.start(5, 6, 7);
-        assertThat(onceCut(2)).containsOnly(KeyStatus.ADMITTED);
+        assertThat(onceCut(2)).containsOnly(KeyStatus.REVOKED);
+        assertThat(onceCut(3)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    @Test
+    void soItDoesIfItsHoldersNeverHeardOfTheFirst() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        assertThat(holdApart(signed(CLOSE_NS - 2, HEIGHT, REVOKE), signed(CLOSE_NS - 1, HEIGHT, REVOKE_AGAIN)))
+                .containsOnly(true);
+        assertThat(onceCut(3)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    @Test
+    void nobodyClaimsToHoldARevocationThatAHeldOneWillUndo() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        hold(signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN), 1, 2, 3, 4);
+        assertThat(hold(signed(CLOSE_NS - 3, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(false);
+        assertThat(hold(inTime, 1, 2, 3, 4)).containsOnly(false);
+    }
+
+    @Test
+    @ExpectedToFail("only their dates order two revocations that no validator has both of")
+    void aRevocationThatASlowClockDatedIsNotPromisedInVain() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        List<Boolean> claims = holdApart(inTime, signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN));
+        assertThat(claims.contains(false) || !onceCut(2).contains(KeyStatus.ADMITTED))
+                .isTrue();
     }
 
     @Test
@@ -115,6 +142,16 @@ class HeldBarsTest {
         List<Boolean> replies = new ArrayList<>();
         IntStream.of(validators).forEach(validator -> net.log(validator).hold(order, replies::add));
         net.msUntil(() -> replies.size() == validators.length);
+        return replies;
+    }
+
+    /** Three hold each order while every link is cut. Returns what the second three said. */
+    private List<Boolean> holdApart(Order first, Order second) {
+        var usual = net.lose;
+        net.lose = _ -> true;
+        hold(first, 1, 2, 3);
+        List<Boolean> replies = hold(second, 5, 6, 7);
+        net.lose = usual;
         return replies;
     }
 

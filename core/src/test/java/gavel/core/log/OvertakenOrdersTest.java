@@ -61,6 +61,22 @@ class OvertakenOrdersTest {
 
     @ParameterizedTest
     @EnumSource
+    void aRevocationDoesNotUndoOneThatHasBeenRepeated(Signer signer) {
+        Order attempt = sign(signer, new Instruction.Revoke("alice", key(2)));
+        give(new Instruction.Revoke("alice", key(3)));
+        give(new Instruction.Revoke("alice", key(3)));
+        assertThat(log(attempt)).isEqualTo(OVERTAKEN);
+    }
+
+    @Test
+    void ofTwoRevocationsSignedAtOneHeightTheLaterStandsThoughItIsLoggedFirst() {
+        Order first = sign(Signer.WITH_THE_HEIGHT, new Instruction.Revoke("alice", key(2)));
+        give(new Instruction.Revoke("alice", key(3)));
+        assertThat(log(first)).isEqualTo(OVERTAKEN);
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void aRefusedPayoutIsNotPaidOnceThereIsMoney(Signer signer) {
         Order attempt = sign(signer, payOut("out", "alice", 50));
         assertThat(give(attempt.instruction())).isEqualTo(new Outcome.Refused(Refusal.INSUFFICIENT_FUNDS, "alice"));

@@ -15,7 +15,8 @@ import java.util.Arrays;
  * get the first outcome, a refusal too. To try again after a refusal, sign anew.
  *
  * <p>An order is <i>overtaken</i>, and changes nothing, if another on its {@link Instruction#topic} was decided after it
- * was signed. So the outcome of a repeat ends every earlier attempt, wherever that still waits.
+ * was signed. So the outcome of a repeat ends every earlier attempt, wherever that still waits. The one exception
+ * is that a revocation which takes effect does not overtake a revocation with a later date.
  *
  * @param issuedNs the exchange's clock, which tells apart two orders with the same instruction
  */

@@ -69,7 +69,18 @@ public final class OrderMemory {
                 || topics.values().stream()
                         .filter(known -> known.topic().equals(topic))
                         .map(known -> Objects.requireNonNull(byOrder.get(known.order())))
-                        .anyMatch(other -> order.precedes(other.issuedNs(), other.height()));
+                        .anyMatch(other -> order.precedes(other.issuedNs(), other.height()) && !corrects(order, other));
+    }
+
+    /**
+     * Revocations that wait out one outage have the same height, so only their dates say which names the key to keep. A
+     * repeat gives no such leave, and so still ends every earlier attempt.
+     */
+    private static boolean corrects(Order order, Decided other) {
+        return order.instruction() instanceof Instruction.Revoke
+                && other.outcome() instanceof Outcome.Barred barred
+                && !barred.repeated()
+                && other.issuedNs() < order.issuedNs();
     }
 
     /** Call it before the order is remembered. */
