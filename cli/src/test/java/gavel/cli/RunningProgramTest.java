@@ -109,6 +109,16 @@ class RunningProgramTest {
     }
 
     @Test
+    void aBidThatItStoresInAnOutageUndoesNoChangeThatItNeverSaw() {
+        bids.refresh(Progress.NONE);
+        elsewhere("bid place north 190");
+        elsewhere("bid replace north 50");
+        player.during(Set.of(Fault.OUTAGE), () -> place("north", 190, 500));
+        bids.resend(Progress.NONE);
+        chargedOnly("north 50");
+    }
+
+    @Test
     void itsChangeInAnOutageOverridesAnEarlierOneThatItNeverSaw() {
         place("north", 100, 500);
         elsewhere("bid replace north 190");

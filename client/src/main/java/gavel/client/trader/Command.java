@@ -55,8 +55,8 @@ final class Command {
     Plan plan(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, true);
         OwnAuction auction = read.auction();
-        Planner.Planned planned = auction.trader.stores.look(
-                () -> Planner.plan(auction.setting(read.soFar(), givenNs, age()), request, consent));
+        Planner.Planned planned = auction.trader.stores.look(() -> Planner.plan(
+                auction.setting(read.soFar(), request instanceof Request.Place, givenNs, age()), request, consent));
         var _ = auction.trader.stores.flush();
         return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt());
     }
@@ -82,7 +82,7 @@ final class Command {
     void finish(OwnAuction auction) {
         Survey.Reading reading = auction.canPlan() ? auction.survey.last() : Survey.await(auction.survey.start());
         if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, reading, Planner::finishing));
+            var _ = deliver(store(auction, reading, false, Planner::finishing));
         }
     }
 
@@ -116,14 +116,16 @@ final class Command {
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
-        return store(auction, reading, setting -> Planner.plan(setting, request, consent));
+        return store(
+                auction, reading, request instanceof Request.Place, setting -> Planner.plan(setting, request, consent));
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    private Stored store(OwnAuction auction, Survey.Reading reading, Function<Setting, Planner.Planned> planner) {
+    private Stored store(
+            OwnAuction auction, Survey.Reading reading, boolean placing, Function<Setting, Planner.Planned> planner) {
         auction.sender.collect();
         return auction.store.write(() -> {
-            Setting setting = auction.setting(reading, givenNs, age());
+            Setting setting = auction.setting(reading, placing, givenNs, age());
             Planner.Planned planned = planner.apply(setting);
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
             List<Fact.Sealed> sealed = auction.trader.sealing(auction.id).seal(drafts, auction.key(), setting);

@@ -85,7 +85,12 @@ final class Journal {
 
     /** Returns once they are on disk. If it throws, no later reader finds them. The caller must keep other writers out. */
     synchronized void store(List<? extends Fact> facts) {
-        append(facts, true);
+        try {
+            append(facts, true);
+        } catch (UncheckedIOException e) {
+            throw new UncheckedIOException(
+                    new IOException("nothing was sent, and the bids are as they were, since " + unwritten(e), e));
+        }
     }
 
     /** For what can be read from the cluster again. The next {@link #flush} writes it. */
@@ -103,8 +108,13 @@ final class Journal {
             }
             return Optional.empty();
         } catch (UncheckedIOException e) {
-            return Optional.of(path + " could not be written (" + e.getMessage() + ")");
+            return Optional.of(unwritten(e));
         }
+    }
+
+    private String unwritten(UncheckedIOException e) {
+        return "the file %s could not be written (%s)"
+                .formatted(path, Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
 
     private void append(List<? extends Fact> facts, boolean alone) {

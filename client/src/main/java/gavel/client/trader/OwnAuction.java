@@ -78,18 +78,26 @@ final class OwnAuction {
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
     }
 
-    Setting setting(Survey.Reading reading, long givenNs, Duration age) {
+    /** @param placing whether the request is for new bids */
+    Setting setting(Survey.Reading reading, boolean placing, long givenNs, Duration age) {
         View view = view();
         ClusterClock clock = trader.client.clock();
         long readNs = view.listings().stream().mapToLong(Words::readNs).max().orElse(0);
-        long timeNs = Math.max(readNs, clock.passedNs().orElse(0));
+        // A change is meant to override what the folder has not seen, but a new bid must give way to that.
+        Timing timing = placing && reading.shortfall().isPresent()
+                ? new Timing(givenNs, age, readNs, false)
+                : new Timing(
+                        givenNs,
+                        age,
+                        Math.max(readNs, clock.passedNs().orElse(0)),
+                        clock.runningNs().isPresent());
         return new Setting(
                 view,
                 view.present().terms().orElseThrow(),
                 new KeySecrets(key(), id),
                 trader.catalogue.admitted().deposit(),
                 funds(reading, Optional.of(id)),
-                new Timing(givenNs, age, timeNs, clock.runningNs().isPresent()),
+                timing,
                 reading.doubt()
                         .filter(_ -> !survey.wasEverWhole())
                         .map(why -> "the account's bids could not be read, so a new one may double one of them: " + why)

@@ -81,7 +81,8 @@ final class Stores {
         Optional<String> damage() {
             return oldDamage.or(() -> Optional.of(outbox)
                     .filter(Journal::isDamaged)
-                    .map(it -> it.path() + " is damaged, so an instruction that no validator took may be lost"));
+                    .map(it -> "the file " + it.path()
+                            + " is damaged, so an instruction that no validator took may be lost"));
         }
 
         /** Only inside a look. The next {@link #flush} puts it in the cache. */

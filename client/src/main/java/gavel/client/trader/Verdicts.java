@@ -206,7 +206,7 @@ final class Verdicts {
 
     /** Whether this request gave it without the time, so that the same request would date it. */
     private boolean isUndated(Word word) {
-        return word.isUntimed() && planned.said().contains(word.id);
+        return word.isUntimed() && view.isOpen() && planned.said().contains(word.id);
     }
 
     private static LineId line(Step step) {
