@@ -30,10 +30,8 @@ A note that a listing was read to its end carries the number of entries. Otherwi
 - **A request is dated when it was given,** plus at most 100 ms. Dating it when it was planned let a paused command override a later one from another machine.
 - **A request that was sealed without the time, or for a listing or key that proves to be out of use, is given once more by itself.** The first form of this named
   each bid by its line. A test showed it re-pricing a new bid that had taken the line, so it now keeps the trader's own name too.
-- **A revoked key's entries are like a cancelled listing's.** They wait, and `bid again` or the file places them under the new key. That needed no rules of its own.
 - **A file places no amount that it does not have.** A row that was replaced before a postponement first placed its replacement, as "finishing the line's last word". The
   output then showed one amount and sealed another. The replacement now goes on waiting.
-- **`bid again` dates a word that its own folder stored without the time.** Copied with its old revision, it was confirmed and then lost to an earlier change.
 - **Every request checks what it has overridden unseen,** not only one without a read, since another machine can write between a read and its write.
 - **A change to a cancelled listing goes to the present one,** since the trader means the bid and not the listing. A new bid does not.
 
@@ -53,6 +51,35 @@ None is ended, and three are now told to the trader when its second read shows t
 | the same words stand as a sole and as a further bid | a further bid on an empty lot could take line 1, but then two further bids at once would override each other. The sole bid gets an alert |
 | two instructions without a read have no order | in one folder they have. Between two, only the machines' clocks could say |
 | a running program's change without a read hits a line that was withdrawn, or taken by a new bid | dating it by the last read would end this, but a lower price would then lose to a script's unseen higher one whenever reads are slow. That is likelier and costs more. It gets an alert |
+
+## What testers found, by root
+
+Independent testers found 26 wrong answers in the library's first hour. The first 16 were patched one by one, and three of those patches made
+the next bug. The findings were then sorted by root, and each root got one rule.
+
+| root | what showed | the rule |
+| --- | --- | --- |
+| building on void entries | after a revocation, a further bid stood twice or came back once withdrawn. A file lost a row, or placed an amount that it did not have. A thief's highest revision killed the line. A repeat crashed | a revocation or suspension leaves a clean slate, in earlier listings too. Void entries are shown, and no plan sees them |
+| a line's name changed with the listing | a file from an outage placed a row twice across a postponement | a further line is derived from the first listing that had the lot. A waiting bid that others could not see needs `--further` beside a bid of theirs |
+| two last words on a line | after a planned change of key, a replacement revived a withdrawn bid, or took another bid's reference and deposit | the highest word is the last for every purpose. An old key only makes its copy need consent |
+| a new date for an old instruction | `bid again` or the morning's file put an outage's price over a later confirmed one. A copy passed for a later word, and an undated one for confirmed | only the instruction itself gets a date. A copy keeps the old one, and the trader is told if it had none |
+| a new bid without a read | a running desk's file undid another machine's changes | it is dated by the folder's last read, in a running program too |
+| a refusal taken for a word | a replacement that missed the close came back after a postponement. A retry that missed it hid a first try that counted | a refused word says nothing |
+| the machine's clock | a clock that was set made an earlier change pass for a later one | it orders only a folder's own words that the validators' time puts within a second |
+| a place in the cluster's list taken for fixed | an open auction was forgotten once a later one had ended | auctions are kept by id |
+
+The others were single faults in naming a bid, in a verdict or in a message, and `archive` taking a cancelled listing whose successor was open.
+
+What failed:
+
+- **Treating a revoked key's entries like a cancelled listing's.** It seemed to need no rules of its own, and had six within half an hour. Machines differ in what they
+  can read of the old key, so they cannot agree on what a file repeats. The price of the clean slate is that the trader sends a file where `bid again` once served.
+- **Letting `bid again` date an undated word,** because its read had shown nothing later. A later word may be in another folder, or the read may be slow.
+- **Letting one earlier read stand for consent** to date a running program's new bids by its stopwatch. Now a new bid whose read is slow is sealed twice, which costs most near the close.
+
+Two roots remain. A planned change of key still renames further lines, and keeps the consent for an old key's words. And an entry cannot say which bid it means to
+change, so a change without a read must choose between losing to an unseen price and hitting an unseen bid. It could be sent at the last read's date at once, with its true date stored,
+and raised to that by the first resend whose read shows the same bid on the line. That would end the fourth remainder, except when no read succeeds before the close.
 
 ## The cost
 
