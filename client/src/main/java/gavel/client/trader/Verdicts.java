@@ -162,10 +162,11 @@ final class Verdicts {
                 judged.why());
     }
 
-    /** A retry that was refused, as at the close, changes nothing if the same words count already. */
+    /** The retry of a change is judged by its first try, if that counts and the retry was refused, as at the close. */
     private static Word orFirstTry(LineView line, Word word) {
         return line.firm()
                 .filter(firm -> word.hasFailed() && firm.saysTheSame(word))
+                .filter(firm -> line.below(firm).findAny().isPresent())
                 .orElse(word);
     }
 
