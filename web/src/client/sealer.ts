@@ -137,6 +137,7 @@ export class Sealer {
 
   /**
    * The line that the command line gives a further bid with these words, so that a bid placed by both stands once.
+   * After a postponement, ask the sealer of the first listing that had the lot, with its position there.
    *
    * @param twin how many bids with the same words come before it
    */
