@@ -91,7 +91,7 @@ class AdministratorTest {
                 .join();
         exchange.order(new Instruction.Credit("in", List.of(new Instruction.Transfer("anna", new Money(50_000)))))
                 .join();
-        Digest auction = holdAuction(client);
+        Digest auction = holdAuction(client, "monday");
 
         loseAHostAndRestoreIt();
         archiveAndBringBack(first, auction);
@@ -104,7 +104,7 @@ class AdministratorTest {
         assertThat(admin.ok(show)).contains("handed over to cluster " + second.id());
         Client next = connect(second);
         assertThat(next.reader().account("anna", ANNA).join().balance().free()).isEqualTo(new Money(50_000 - BIDS));
-        assertThat(rows(next.reader(), holdAuction(next))).hasSize(BIDS);
+        assertThat(rows(next.reader(), holdAuction(next, "tuesday"))).hasSize(BIDS);
 
         admin.stop("1/a/validator-0.json", "1/b/validator-0.json", "1/c/validator-0.json");
         admin.launch("1/a/validator-0.json");
@@ -291,10 +291,10 @@ class AdministratorTest {
         return second;
     }
 
-    private static Digest holdAuction(Client client) {
+    private static Digest holdAuction(Client client, String name) {
         Cluster cluster = client.cluster();
-        Listing listing = new Listing(
-                "day", Times.nowNs() + Duration.ofSeconds(5).toNanos(), List.of(Listing.Lot.named("north")));
+        Listing listing =
+                new Listing(name, Times.nowNs() + Duration.ofSeconds(5).toNanos(), List.of(Listing.Lot.named("north")));
         Digest auction = listing.id(cluster);
         client.exchange(EXCHANGE).list(listing, List.of(Money.ZERO)).join();
         int shard = cluster.shardOf("anna");
