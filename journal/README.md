@@ -41,6 +41,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [A tree of shards](shard-tree.md) | what grew with the number of shards, and the tree that ended it |
 | [The last receipts](last-receipts.md) | they come with the reports, from any validator |
 | **The process** | |
+| [Layers, timers and metrics in the core](core-layers.md) | packages that depend one way, one table of timers, and a meter that changes no replay |
 | [The store](store.md) | RocksDB with blob files, behind one writer |
 | [The write-ahead log](write-ahead-log.md) | a ring file of our own replaces RocksDB's log |
 | [Around the tick](around-the-tick.md) | the sync, thread crossings, signatures, encoding and HTTP, each against its roofline |
@@ -76,6 +77,9 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [One machine](one-machine.md) | what limits 21 validators on 32 cores |
 | [The simulator](simulator.md) | real cryptography, judged from outside, and tested with planted bugs |
 | [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
+| [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
+| [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
+| [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Designs that ticks and the client's policy replaced** | |
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |
