@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import static gavel.cli.Intent.NOTHING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
@@ -10,29 +11,32 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One trader who bids, changes, repeats, backs up, restores and changes keys at random, from two machines and through
- * outages and postponements. It wants one bid at most on each lot.
- *
- * <p>Its model knows nothing of lines or revisions. It remembers for each lot the last instruction that was confirmed,
- * and those given since that were not. Only one of those may stand.
+ * outages, thefts and postponements. Each answer, and the result, must agree with the {@link Intent} of each bid.
  */
 final class Life {
-    private static final List<String> LOTS = List.of("north", "south", "east", "west");
-    private static final String NOTHING = "nothing";
-
-    /** One bid on each lot takes it all. */
-    private static final int FUNDS = 500 * LOTS.size();
-
     private static final List<Set<Fault>> FAULTS =
             List.of(Set.of(Fault.HELD), Set.of(Fault.UNREAD), Set.of(Fault.UNREAD, Fault.HELD), Set.of(Fault.OUTAGE));
+
+    /** Why 'bid again' may exit with 1: a bid is void, has no date, or may be the same as another. */
+    private static final Pattern LEFT_TO_THE_TRADER = Pattern.compile("place it anew|give that one again|--further");
+
+    private final Intent sole = new Intent("north", "");
+    private final Intent aside = new Intent("west", "");
+
+    /** These two are placed only by the morning's file. */
+    private final List<Intent> pair = List.of(new Intent("south", "low"), new Intent("south", "high"));
+
+    private final List<Intent> bids =
+            Stream.concat(Stream.of(sole, aside), pair.stream()).toList();
 
     private final Venue venue;
     private final Player player;
@@ -40,149 +44,217 @@ final class Life {
     private final String side;
     private final List<Path> machines = new ArrayList<>();
     private final List<Path> backups = new ArrayList<>();
-    private final Map<String, Set<String>> mayStand = new HashMap<>();
-    /** The amount of the last new bid that was confirmed on each lot, as in a file that is sent again. */
-    private final Map<String, String> placed = new HashMap<>();
 
     /** Every key so far, as in a safe. */
     private final Path safe;
 
-    private boolean waiting;
+    private boolean cancelled;
     private int euros = 10;
 
     Life(Venue venue, long seed) throws IOException {
         this.venue = venue;
         this.random = new Random(new Random(seed).nextLong());
         Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
-        this.player = new Player(venue, "life-" + seed, FUNDS, close);
+        // The bids' deposits take all the funds.
+        this.player = new Player(venue, "life-" + seed, 500 * bids.size(), close);
         this.side = player.listSide();
         this.safe = Market.copy(player.home);
         machines.addAll(List.of(player.home, player.bareKey(safe)));
         backups.add(Market.copy(player.home));
-        LOTS.forEach(lot -> confirm(lot, NOTHING));
+        pair.forEach(bid -> bid.placed = nextAmount());
     }
 
     void live(int steps) throws IOException {
         for (int step = 0; step < steps; step++) {
             int machine = random.nextInt(machines.size());
             Path folder = machines.get(machine);
-            switch (random.nextInt(24)) {
-                case 0, 1 -> backups.add(Market.copy(folder));
-                case 2, 3 -> replace(machine, Market.copy(pick(backups)));
-                case 4 -> replace(machine, player.bareKey(safe));
-                case 5, 6 -> player.resend(folder);
-                case 7, 8 -> player.deliver(1 + random.nextInt(3));
-                case 9 -> changeKey();
-                case 10 -> postpone();
-                case 11 -> again(folder);
-                case 12, 13 -> repeat(folder, pick(LOTS));
-                case 14, 15 -> checkList(folder, pick(LOTS));
-                default -> instruct(folder, pick(LOTS), random.nextInt(5) < 2 ? pick(FAULTS) : Set.of());
+            Set<Fault> faults = random.nextInt(5) < 2 ? pick(FAULTS) : Set.of();
+            switch (random.nextInt(32)) {
+                case 0 -> backUp(folder);
+                case 1 -> replace(machine, pick(backups));
+                case 2 -> replace(machine, safe);
+                case 3, 4 -> player.resend(folder);
+                case 5, 6 -> player.deliver(1 + random.nextInt(3));
+                case 7 -> changeKey();
+                case 8 -> revoke(folder);
+                case 9 -> cancel();
+                case 10, 11 -> postpone();
+                case 12, 13, 14 -> again(folder);
+                case 15 -> repeat(folder, pick(List.of(sole, aside)));
+                case 16, 17, 18 -> sendFile(folder, faults);
+                case 19 -> checkList(folder, pick(bids));
+                default -> instruct(folder, pick(bids), faults);
             }
+        }
+        if (cancelled) {
+            postpone();
         }
         again(pick(machines));
         player.deliver(Integer.MAX_VALUE);
         machines.forEach(player::resend);
         List<String> charged = player.charged();
-        LOTS.forEach(lot -> check(lot, charged));
+        bids.forEach(bid -> check(bid, charged));
+        assertThat(charged)
+                .as(player::story)
+                .noneMatch(bid -> bid.contains("unfunded"))
+                .allMatch(offer -> bids.stream().anyMatch(bid -> !bid.among(List.of(offer)).isEmpty()));
     }
 
-    private void instruct(Path folder, String lot, Set<Fault> faults) {
-        boolean clear = mayStand.get(lot).contains(NOTHING);
-        boolean places = random.nextInt(6) < (clear ? 5 : 1);
+    private void instruct(Path folder, Intent bid, Set<Fault> faults) {
+        boolean clear = bid.mayStand().contains(NOTHING);
+        boolean places = !pair.contains(bid) && random.nextInt(6) < (clear ? 5 : 1);
         boolean withdraws = !places && random.nextInt(3) == 0;
-        String meant = withdraws ? NOTHING : String.valueOf(++euros);
-        String command =
-                withdraws ? "withdraw " + lot : (places ? "place --allow unread " : "replace ") + lot + " " + meant;
-        Ran ran = run(folder, faults, command, lot);
+        String meant = withdraws ? NOTHING : nextAmount();
+        String verb = withdraws ? "withdraw " : places ? "place --allow unread " : "replace ";
+        boolean clearSky = faults.isEmpty() && isOpen(bid);
+        Ran ran = run(folder, faults, verb + bid.name() + (withdraws ? "" : " " + meant), bid);
         if (ran.exit() == Exit.OK.code()) {
-            confirm(lot, meant);
+            bid.confirm(meant);
             if (places) {
-                placed.put(lot, meant);
+                bid.placed = meant;
+                bid.wasPlaced = true;
             }
-        } else if (ran.exit() != Exit.BAD_INPUT.code()) {
-            assertThat(faults).as(() -> player.story() + "Nothing was wrong").isNotEmpty();
-            mayStand.get(lot).add(meant);
-        } else if (faults.isEmpty() && mayStand.get(lot).size() == 1) {
-            assertThat(places ? !clear : clear && !withdraws)
-                    .as(() -> player.story() + "Only a bid beside another, or a change to none, may be refused")
-                    .isTrue();
+        } else if (mayHaveStored(ran)) {
+            expect(!clearSky, "Nothing was wrong");
+            bid.give(meant);
+        } else if (clearSky && bid.mayStand().size() == 1 && !ran.err().contains("--allow old-key")) {
+            expect(places ? !clear : clear, "Only a bid beside another, or a change to none, may be refused");
         }
-        checkList(pick(machines), lot);
+        checkList(pick(machines), bid);
     }
 
     /** It may say that the bid stands, and may change nothing. */
-    private void repeat(Path folder, String lot) {
-        String amount = placed.get(lot);
-        if (amount != null
-                && run(folder, Set.of(), "place " + lot + " " + amount, lot).exit() == 0) {
-            check(lot, List.of(lot + " " + amount));
+    private void repeat(Path folder, Intent bid) {
+        String command = "place " + bid.lot + " " + bid.placed;
+        if (bid.wasPlaced && run(folder, Set.of(), command, bid).exit() == Exit.OK.code()) {
+            check(bid, List.of(bid.lot + " " + bid.placed));
         }
     }
 
-    private void checkList(Path folder, String lot) {
-        Ran ran = run(folder, Set.of(), "list --json", lot);
+    /** It places what has never been placed, and brings nothing back. Without a read it cannot tell which is which. */
+    private void sendFile(Path folder, Set<Fault> faults) {
+        Path file = venue.file(pair.stream()
+                .map(bid -> String.join(",", bid.lot, bid.placed, bid.reference))
+                .collect(Collectors.joining("\n", "lot,amount,reference\n", "\n")));
+        boolean unread = faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE);
+        Ran ran = run(folder, faults, "send " + file + (unread ? " --allow unread" : ""), pair.getFirst());
+        for (Intent bid : pair) {
+            if ((!bid.wasPlaced || (unread && !ran.out().contains("2 had been given"))) && mayHaveStored(ran)) {
+                bid.give(bid.placed);
+            }
+            if (ran.exit() == Exit.OK.code() && ran.out().contains("2 acknowledged")) {
+                check(bid, List.of(bid.lot + " " + bid.placed));
+                bid.acknowledge();
+            }
+        }
+        checkList(pick(machines), pick(pair));
+    }
+
+    private void checkList(Path folder, Intent bid) {
+        Ran ran = run(folder, Set.of(), "list --json", bid);
         assertThat(ran.exit()).as(player::story).isZero();
-        if (Player.listed(ran, "state", "unconfirmed").stream().noneMatch(bid -> bid.startsWith(lot))) {
-            List<String> shown = new ArrayList<>(Player.listed(ran, "state", "acknowledged"));
-            shown.addAll(waiting ? Player.listed(ran, "state", "waiting") : List.of());
-            check(lot, shown);
+        List<String> standing = Player.listed(ran, "state", "acknowledged");
+        boolean inDoubt = !bid.among(Player.listed(ran, "state", "unconfirmed")).isEmpty();
+        if (!bid.among(standing).isEmpty() || !(inDoubt || bid.waits)) {
+            check(bid, standing);
         }
     }
 
-    private void check(String lot, List<String> bids) {
-        List<String> amounts = bids.stream()
-                .filter(bid -> bid.startsWith(lot))
-                .map(bid -> bid.substring(lot.length() + 1))
-                .toList();
+    private void check(Intent bid, List<String> standing) {
+        List<String> amounts = bid.among(standing);
         assertThat(amounts.isEmpty() ? List.of(NOTHING) : amounts)
-                .as(() -> player.story() + "What stands on " + lot)
+                .as(() -> player.story() + "What stands of " + bid.name())
                 .hasSize(1)
-                .isSubsetOf(mayStand.get(lot));
+                .isSubsetOf(bid.mayStand());
+    }
+
+    private void cancel() {
+        if (!cancelled) {
+            player.tell("the auction is cancelled");
+            venue.ok("exchange", "cancel", player.auction().id(), "--reason", "Fog");
+            cancelled = true;
+            bids.stream().filter(bid -> bid != aside).forEach(bid -> bid.waits = true);
+        }
     }
 
     private void postpone() {
-        player.tell("the auction is postponed");
+        cancel();
+        player.tell("the auction is listed again");
         player.postpone(Player.LOTS);
-        waiting = true;
+        cancelled = false;
     }
 
     private void again(Path folder) {
-        if (waiting) {
-            assertThat(player.run(folder, "bid again --allow old-key").exit())
-                    .as(player::story)
-                    .isZero();
-            waiting = false;
+        if (!cancelled) {
+            Ran ran = player.run(folder, "bid again --allow old-key");
+            expect(ran.exit() == Exit.OK.code() || LEFT_TO_THE_TRADER.matcher(ran.err()).find(), "Nothing was wrong");
+            for (Intent bid : bids) {
+                bid.waits = false;
+                if (ran.err().lines().anyMatch(line -> line.contains(" on " + bid.lot) && line.contains("--further"))) {
+                    bid.give(NOTHING);
+                }
+            }
         }
     }
 
     /** The exchange does not always follow. */
     private void changeKey() {
-        String key = Venue.json(player.run(safe, "account new-key --json").out())
-                .path("key")
-                .asText();
+        String key = newKey();
         if (random.nextBoolean()) {
             player.tell("the exchange changes the key");
             venue.ok("exchange", "change-key", player.name, key, "--planned");
         }
-        for (Path folder : machines) {
-            player.addKeys(safe, folder);
-        }
     }
 
-    private void replace(int machine, Path folder) {
-        player.tell(folder + " takes the place of " + machines.get(machine));
+    private void revoke(Path folder) throws IOException {
+        Intent robbed = pick(bids);
+        if (random.nextBoolean() && isOpen(robbed)) {
+            player.tell("a thief has a copy of " + folder);
+            run(Market.copy(folder), Set.of(), "replace " + robbed.name() + " " + nextAmount(), robbed);
+        }
+        String key = newKey();
+        player.tell("the exchange revokes the key");
+        venue.ok("exchange", "change-key", player.name, key, "--revoke");
+        bids.stream().filter(this::isOpen).forEach(Intent::revoke);
+    }
+
+    private String newKey() {
+        Ran made = player.run(safe, "account new-key --json");
+        machines.forEach(folder -> player.addKeys(safe, folder));
+        return Venue.json(made.out()).path("key").asText();
+    }
+
+    private void backUp(Path folder) throws IOException {
+        backups.add(Market.copy(folder));
+        player.tell(backups.getLast() + " is a backup of " + folder);
+    }
+
+    private void replace(int machine, Path source) throws IOException {
+        Path folder = Market.copy(source);
+        player.tell(folder + " is restored from " + (source.equals(safe) ? "the keys" : source));
         player.addKeys(safe, folder);
         machines.set(machine, folder);
     }
 
-    private void confirm(String lot, String meant) {
-        mayStand.put(lot, new LinkedHashSet<>(Set.of(meant)));
+    private boolean isOpen(Intent bid) {
+        return bid == aside || !cancelled;
     }
 
-    private Ran run(Path folder, Set<Fault> faults, String command, String lot) {
-        String auction = lot.equals("west") ? side : player.name;
+    private static boolean mayHaveStored(Ran ran) {
+        return ran.exit() != Exit.BAD_INPUT.code() && !ran.err().matches("(?s).*(nothing was sent|was cancelled:).*");
+    }
+
+    private void expect(boolean fact, String otherwise) {
+        assertThat(fact).as(() -> player.story() + otherwise).isTrue();
+    }
+
+    private Ran run(Path folder, Set<Fault> faults, String command, Intent bid) {
+        String auction = bid == aside ? side : player.name;
         return player.run(folder, faults, List.of(("bid " + command + " --auction " + auction).split(" ")));
+    }
+
+    private String nextAmount() {
+        return String.valueOf(++euros);
     }
 
     private <T> T pick(List<T> options) {
