@@ -14,8 +14,11 @@ final class Intent {
 
     final String lot;
 
-    /** Empty if it is the only bid on its lot. */
-    final String reference;
+    /** Whether it is the only bid on its lot. */
+    final boolean sole;
+
+    /** A sole bid gets a new one each time that it is placed. It is empty while it is not sure which of them stands. */
+    String reference;
 
     /** The amount that it was placed with, as in a file that is sent again. */
     String placed = NOTHING;
@@ -32,6 +35,7 @@ final class Intent {
 
     Intent(String lot, String reference) {
         this.lot = lot;
+        this.sole = reference.isEmpty();
         this.reference = reference;
     }
 
@@ -43,6 +47,9 @@ final class Intent {
         everSaid.add(amount);
         mayStand.add(amount);
         mayBeWithdrawn |= amount.equals(NOTHING);
+        if (sole && amount.equals(NOTHING)) {
+            reference = "";
+        }
     }
 
     void confirm(String amount) {
@@ -75,7 +82,7 @@ final class Intent {
     List<String> among(List<String> bids) {
         return bids.stream()
                 .map(bid -> bid.split(" "))
-                .filter(bid -> bid[0].equals(lot) && (reference.isEmpty() || everSaid.contains(bid[1])))
+                .filter(bid -> bid[0].equals(lot) && (sole || everSaid.contains(bid[1])))
                 .map(bid -> bid[1])
                 .toList();
     }

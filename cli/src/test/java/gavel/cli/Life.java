@@ -29,14 +29,14 @@ final class Life {
     /** Why 'bid again' may exit with 1: a bid is void, has no date, or may be the same as another. */
     private static final Pattern LEFT_TO_THE_TRADER = Pattern.compile("place it anew|give that one again|--further");
 
-    private final Intent sole = new Intent("north", "");
+    private final Intent main = new Intent("north", "");
     private final Intent aside = new Intent("west", "");
 
     /** These two are placed only by the morning's file. */
     private final List<Intent> pair = List.of(new Intent("south", "low"), new Intent("south", "high"));
 
     private final List<Intent> bids =
-            Stream.concat(Stream.of(sole, aside), pair.stream()).toList();
+            Stream.concat(Stream.of(main, aside), pair.stream()).toList();
 
     private final Venue venue;
     private final Player player;
@@ -49,6 +49,7 @@ final class Life {
     private final Path safe;
 
     private boolean cancelled;
+    private boolean keyChanged;
     private int euros = 10;
 
     Life(Venue venue, long seed) throws IOException {
@@ -75,12 +76,12 @@ final class Life {
                 case 2 -> replace(machine, safe);
                 case 3, 4 -> player.resend(folder);
                 case 5, 6 -> player.deliver(1 + random.nextInt(3));
-                case 7 -> changeKey();
-                case 8 -> revoke(folder);
-                case 9 -> cancel();
-                case 10, 11 -> postpone();
-                case 12, 13, 14 -> again(folder);
-                case 15 -> repeat(folder, pick(List.of(sole, aside)));
+                case 7, 8 -> changeKey();
+                case 9 -> revoke(folder);
+                case 10 -> cancel();
+                case 11, 12 -> postpone();
+                case 13, 14 -> again(folder);
+                case 15 -> repeat(folder, pick(List.of(main, aside)));
                 case 16, 17, 18 -> sendFile(folder, faults);
                 case 19 -> checkList(folder, pick(bids));
                 default -> instruct(folder, pick(bids), faults);
@@ -102,21 +103,26 @@ final class Life {
 
     private void instruct(Path folder, Intent bid, Set<Fault> faults) {
         boolean clear = bid.mayStand().contains(NOTHING);
-        boolean places = !pair.contains(bid) && random.nextInt(6) < (clear ? 5 : 1);
+        boolean places = bid.sole && random.nextInt(6) < (clear ? 5 : 1);
         boolean withdraws = !places && random.nextInt(3) == 0;
         String meant = withdraws ? NOTHING : nextAmount();
-        String verb = withdraws ? "withdraw " : places ? "place --allow unread " : "replace ";
+        String name = bid.sole && random.nextBoolean() ? bid.lot : bid.name();
+        String command = withdraws
+                ? "withdraw " + name
+                : places ? placing(bid, meant) + " --allow unread" : "replace " + name + " " + meant;
         boolean clearSky = faults.isEmpty() && isOpen(bid);
-        Ran ran = run(folder, faults, verb + bid.name() + (withdraws ? "" : " " + meant), bid);
+        Ran ran = run(folder, faults, command, bid);
         if (ran.exit() == Exit.OK.code()) {
             bid.confirm(meant);
             if (places) {
                 bid.placed = meant;
+                bid.reference = "r" + meant;
                 bid.wasPlaced = true;
             }
         } else if (mayHaveStored(ran)) {
             expect(!clearSky, "Nothing was wrong");
             bid.give(meant);
+            bid.reference = places ? "" : bid.reference;
         } else if (clearSky && bid.mayStand().size() == 1 && !ran.err().contains("--allow old-key")) {
             expect(places ? !clear : clear, "Only a bid beside another, or a change to none, may be refused");
         }
@@ -125,8 +131,7 @@ final class Life {
 
     /** It may say that the bid stands, and may change nothing. */
     private void repeat(Path folder, Intent bid) {
-        String command = "place " + bid.lot + " " + bid.placed;
-        if (bid.wasPlaced && run(folder, Set.of(), command, bid).exit() == Exit.OK.code()) {
+        if (bid.wasPlaced && run(folder, Set.of(), placing(bid, bid.placed), bid).exit() == Exit.OK.code()) {
             check(bid, List.of(bid.lot + " " + bid.placed));
         }
     }
@@ -136,7 +141,8 @@ final class Life {
         Path file = venue.file(pair.stream()
                 .map(bid -> String.join(",", bid.lot, bid.placed, bid.reference))
                 .collect(Collectors.joining("\n", "lot,amount,reference\n", "\n")));
-        boolean unread = faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE);
+        // A further bid's line comes from the key, so after a planned change only a read finds the row that it repeats.
+        boolean unread = !keyChanged && (faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE));
         Ran ran = run(folder, faults, "send " + file + (unread ? " --allow unread" : ""), pair.getFirst());
         for (Intent bid : pair) {
             if ((!bid.wasPlaced || (unread && !ran.out().contains("2 had been given"))) && mayHaveStored(ran)) {
@@ -200,9 +206,10 @@ final class Life {
     /** The exchange does not always follow. */
     private void changeKey() {
         String key = newKey();
-        if (random.nextBoolean()) {
+        if (random.nextInt(4) > 0) {
             player.tell("the exchange changes the key");
             venue.ok("exchange", "change-key", player.name, key, "--planned");
+            keyChanged = true;
         }
     }
 
@@ -234,6 +241,10 @@ final class Life {
         player.tell(folder + " is restored from " + (source.equals(safe) ? "the keys" : source));
         player.addKeys(safe, folder);
         machines.set(machine, folder);
+    }
+
+    private static String placing(Intent bid, String amount) {
+        return "place %s %s --reference r%s".formatted(bid.lot, amount, amount);
     }
 
     private boolean isOpen(Intent bid) {

@@ -65,6 +65,7 @@ class TraderFolderTest extends Market {
         }
         Ran change = run("bid replace north 190");
         assertThat(change.exit()).as(change.toString()).isEqualTo(Exit.FAILED.code());
+        assertThat(change.err()).contains("nothing was sent", "could not be written");
         Ran list = run("bid list");
         assertThat(list.out()).contains("100.00", "1 bid: 1 acknowledged");
         assertThat(list.err()).contains("could not be written");

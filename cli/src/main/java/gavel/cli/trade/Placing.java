@@ -160,7 +160,7 @@ abstract class Placing extends Sending {
     @Command(
             name = "again",
             description =
-                    "Place the bids that wait after a postponement or a revoked key. It is safe from any machine.",
+                    "Place the bids that wait after a postponement. It is safe from any machine.",
             footer = "  gavel bid again --except north-1 --account hydro --auction 2027-03-01")
     static final class Again extends Placing {
         @Option(
