@@ -36,6 +36,24 @@ With every revision given one fixed date, so that it only counts on from what it
 The model of a trader's life no longer reads entries. For each lot it keeps the last instruction that was confirmed and those
 given since, and only one of those may be listed or charged. It knows nothing of lines, so it cannot share a mistake with the library.
 
+## A wider life
+
+That model had one bid on each lot and only planned changes of key, and it passed while testers found some twenty wrong answers by hand. Most of them
+needed a revocation, a further bid, a reference, or the gap between a cancellation and the new listing. A life now has all four, and a thief. It
+has four bids and no more, so that a few dozen steps bring several of these together on one.
+
+| library | lives | failed | what they showed |
+| --- | --- | --- | --- |
+| with void entries that waited like a cancelled listing's | 76 of 40 or 50 steps | 10 | a crash on a repeat after a postponement and a revocation (3), a further row that stood twice, and a listing that was in its lineage twice. The other five were the model's own mistakes |
+| with [one rule for each root](trader-on-lines.md#what-testers-found-by-root) | 180 of 50 or 60 steps | 1 | after a planned change of key and a postponement, a file that is sent with `--allow unread` doubles its further row |
+
+The last is what that slip warns of, so a life no longer allows it after a planned change. The doubled listing showed only as a waiting bid that was called `replaced`, beside another
+failure. Its cause was in ordinary use: an open auction moves in the cluster's list, and the folder forgot it.
+
+The model's mistakes were mostly about repeats. An acknowledged row of a file is no confirmation, since a repeat overrides nothing that is on its way.
+
+A life does not include a running program. Its changes without a read are a known remainder, and the model would have to excuse them.
+
 ## Where the old tests went
 
 | old class | now |

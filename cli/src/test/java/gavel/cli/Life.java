@@ -98,7 +98,8 @@ final class Life {
         assertThat(charged)
                 .as(player::story)
                 .noneMatch(bid -> bid.contains("unfunded"))
-                .allMatch(offer -> bids.stream().anyMatch(bid -> !bid.among(List.of(offer)).isEmpty()));
+                .allMatch(offer ->
+                        bids.stream().anyMatch(bid -> !bid.among(List.of(offer)).isEmpty()));
     }
 
     private void instruct(Path folder, Intent bid, Set<Fault> faults) {
@@ -131,7 +132,8 @@ final class Life {
 
     /** It may say that the bid stands, and may change nothing. */
     private void repeat(Path folder, Intent bid) {
-        if (bid.wasPlaced && run(folder, Set.of(), placing(bid, bid.placed), bid).exit() == Exit.OK.code()) {
+        if (bid.wasPlaced
+                && run(folder, Set.of(), placing(bid, bid.placed), bid).exit() == Exit.OK.code()) {
             check(bid, List.of(bid.lot + " " + bid.placed));
         }
     }
@@ -193,7 +195,10 @@ final class Life {
     private void again(Path folder) {
         if (!cancelled) {
             Ran ran = player.run(folder, "bid again --allow old-key");
-            expect(ran.exit() == Exit.OK.code() || LEFT_TO_THE_TRADER.matcher(ran.err()).find(), "Nothing was wrong");
+            expect(
+                    ran.exit() == Exit.OK.code()
+                            || LEFT_TO_THE_TRADER.matcher(ran.err()).find(),
+                    "Nothing was wrong");
             for (Intent bid : bids) {
                 bid.waits = false;
                 if (ran.err().lines().anyMatch(line -> line.contains(" on " + bid.lot) && line.contains("--further"))) {

@@ -159,8 +159,7 @@ abstract class Placing extends Sending {
 
     @Command(
             name = "again",
-            description =
-                    "Place the bids that wait after a postponement. It is safe from any machine.",
+            description = "Place the bids that wait after a postponement. It is safe from any machine.",
             footer = "  gavel bid again --except north-1 --account hydro --auction 2027-03-01")
     static final class Again extends Placing {
         @Option(
