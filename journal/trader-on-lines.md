@@ -77,7 +77,7 @@ What failed:
 - **Letting `bid again` date an undated word,** because its read had shown nothing later. A later word may be in another folder, or the read may be slow.
 - **Letting one earlier read stand for consent** to date a running program's new bids by its stopwatch. Now a new bid whose read is slow is sealed twice, which costs most near the close.
 
-Two roots remain. A planned change of key still renames further lines, and keeps the consent for an old key's words. And an entry cannot say which bid it means to
+Two roots remain. A planned change of key still renames further lines, and needs two rules for an old key's words: consent to copy them, and an end to a thief's highest revision. And an entry cannot say which bid it means to
 change, so a change without a read must choose between losing to an unseen price and hitting an unseen bid. It could be sent at the last read's date at once, with its true date stored,
 and raised to that by the first resend whose read shows the same bid on the line. That would end the fourth remainder, except when no read succeeds before the close.
 

@@ -30,9 +30,13 @@ final class LineView {
     LineView(View view, LineId id, List<Word> unsorted) {
         this.view = view;
         this.id = id;
+        boolean hasPresentKey = !unsorted.stream().allMatch(view::hasOldKey);
         this.all = unsorted.size() < 2
                 ? unsorted
-                : unsorted.stream().sorted(view.order().reversed()).toList();
+                : unsorted.stream()
+                        .filter(word -> !hasPresentKey || !view.isSpent(word))
+                        .sorted(view.order().reversed())
+                        .toList();
         this.words = all.stream()
                 .filter(word -> word.isOwn() || !view.hasOldKey(word))
                 .toList();
@@ -40,9 +44,7 @@ final class LineView {
                 .filter(word -> view.counts(word) && word.isProven())
                 .findFirst();
         // What is said under the present key ends the matter, whatever revision a thief chose.
-        this.suspect = all.stream()
-                .findFirst()
-                .filter(word -> !words.contains(word) && words.stream().allMatch(view::hasOldKey));
+        this.suspect = all.stream().findFirst().filter(word -> !words.contains(word) && !hasPresentKey);
     }
 
     LineId id() {

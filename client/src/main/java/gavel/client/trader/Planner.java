@@ -148,7 +148,10 @@ final class Planner {
     Revision above(LineView line, Revision revision) {
         return revision.above(Math.min(
                 Revision.MOST - 1,
-                line.top().map(top -> top.precedence.revision()).orElse(0L)));
+                line.top()
+                        .filter(top -> !view.isSpent(top))
+                        .map(top -> top.precedence.revision())
+                        .orElse(0L)));
     }
 
     long mark(String lot, String reference) {

@@ -36,7 +36,7 @@ record Proofs(View view) {
                 .filter(word -> word.listing.equals(view.present()))
                 .toList();
         return here.stream()
-                .min(Comparator.comparing(Word::hasFailed).thenComparing(Word::isVoided))
+                .min(Comparator.comparing(Word::hasFailed))
                 .orElseThrow(() -> reading.shortfall()
                         .<RuntimeException>map(shortfall -> shortfall)
                         .orElseGet(

@@ -7,6 +7,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -109,6 +110,14 @@ final class View {
      */
     boolean isVoid(Word word) {
         return word.isVoided() || age(word) > lastVoiding;
+    }
+
+    /**
+     * Whether it has an old key and a revision that is no date. Only a thief brings that about, and it may leave no higher
+     * revision, so any word under the present key takes its place.
+     */
+    boolean isSpent(Word word) {
+        return word.precedence.revision() > Revision.at(Long.MAX_VALUE).value() && hasOldKey(word);
     }
 
     boolean hasVoided() {

@@ -450,6 +450,19 @@ class TwoMachinesTest {
 
     @Test
     void aThiefsHighestRevisionDoesNotOutliveTheRevocation() {
+        theLineWorksAfter(auction::revokeKey);
+    }
+
+    /** A revocation between a cancellation and the new listing reaches no auction, and looks like a planned change. */
+    @Test
+    void aThiefsHighestRevisionDoesNotOutliveAChangeOfKeyAndAPostponement() {
+        theLineWorksAfter(() -> {
+            auction.changeKey();
+            auction.postpone();
+        });
+    }
+
+    private void theLineWorksAfter(Runnable endOfTheft) {
         Machine thief = auction.machine();
         Setting setting = thief.setting(Way.CONFIRMED);
         Draft last = new Draft(
@@ -466,7 +479,7 @@ class TwoMachinesTest {
                 setting,
                 new Planner.Planned(List.of(), List.of(), List.of(), List.of(last), List.of(), Set.of(), Map.of()));
         main.send(withdraw("north"));
-        auction.revokeKey();
+        endOfTheft.run();
         main.keys.add(auction.key);
         main.send(again());
         main.send(place("north", 55));
