@@ -188,7 +188,9 @@ final class Verdicts {
         } else if (since.isEmpty()
                 || since.stream().anyMatch(later -> !later.hasFailed() && !later.saysTheSame(word))) {
             return isUndated(word)
-                    ? new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED)
+                    ? new Judged(
+                            Verdict.UNCONFIRMED,
+                            (word.isProven() ? "" : "it has no receipt yet, and ") + LineView.UNTIMED)
                     : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
         } else if (since.stream().noneMatch(later -> view.counts(later) && later.isProven())) {
             return new Judged(
