@@ -201,6 +201,23 @@ class RunningProgramTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a change from an outage has no other date than the machine's",
+            withExceptions = History.WrongCharge.class)
+    void aChangeFromAnOutageDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
+        place("north", 100, 500);
+        Instant byFastClock = Instant.now().plus(CLEARLY_LATER);
+        Bids first = bidsGiven(InstantSource.fixed(byFastClock));
+        player.during(
+                Set.of(Fault.OUTAGE),
+                () -> first.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE));
+        Bids heldUp = bidsGiven(InstantSource.fixed(byFastClock.minusMillis(1)));
+        Thread.sleep(CLEARLY_LATER);
+        heldUp.replace(List.of(repricing("north", 50)), Consent.NONE, Progress.NONE);
+        chargedOnly("north 50");
+    }
+
+    @Test
     void itIsToldOfABidThatArrivedBetweenItsReadAndItsWrite() {
         player.run(other, Set.of(Fault.HELD), List.of("bid", "place", "north", "100", "--reference", "first"));
         Outcome outcome = bids.place(List.of(wish("north", 50, 500)), Consent.NONE, (_, _) -> player.deliver(1));
