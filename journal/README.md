@@ -79,6 +79,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
 | [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
+| [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Designs that ticks and the client's policy replaced** | |
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |

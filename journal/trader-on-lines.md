@@ -101,3 +101,10 @@ brought them to 2,313 in one further run. In that profile 38% of the samples are
 Sealing a whole turn's entries together is the next step.
 
 The library has about 5,000 lines with imports and comments, where 3,000 were the aim. The estimate had left out naming bids, previews, slips, verdicts, keys and the folder.
+
+## The random driver on the mended rules
+
+The tester's driver ran twice more on a60a6965, for 300 s each on 4 real validators, with faults and two postponements. On one shard, 2,643 instructions raised no flag.
+On two shards, 2,885 raised two. In both, a desk waited 5 s for a read and went without it. It then repeated a further bid that another machine had put on line 1.
+One bid stood twice, and one came back after its withdrawal. Both were reported as done, with no alert. That is the known case of a sole and a further bid, but it needs only
+a slow read and no outage. A running program that never places an unnumbered further bid without a read would end it.
