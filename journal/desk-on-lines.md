@@ -34,3 +34,10 @@ window, and the desk asks unless the account has no bids. That costs one click.
 
 "I mean it" used to be found by searching an error for the words "force it", and then switched off every check. So it was offered beside faults that
 it could not allow. Now a plan lists its slips as data, each with an id, and the form names the ids that the trader ticked.
+
+## What the mended rules changed
+
+Two browser tests failed after [the trader's rules were mended](trader-on-lines.md), which had run only the Java tests.
+After a revocation the desk no longer offers the void bids again, so that test now types the bid anew.
+The other shows a cost. A new bid from an outage is dated by the last read, so that it cannot undo another machine's change, and it stays unconfirmed although it has a receipt.
+The test's expectation that it ends as sealed is kept, as one that is expected to fail. Dating it afresh once a read shows nothing else on its line would end that.

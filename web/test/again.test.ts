@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
-import { button, change, choice, press, row, see, text } from "./pages.ts";
+import { button, change, choice, press, row, see, text, type } from "./pages.ts";
 
 const NAMES = ["north", "south", "east", "west"];
 const lots = (deposit: number) => NAMES.map((lot) => `${lot},1000,${deposit},100,4000`);
@@ -151,7 +151,7 @@ test("an old copy of the folder places again what another copy said last", async
   await cancel("restored");
 });
 
-test("a desk says that its key is revoked, and with the new key it offers the bids again", async () => {
+test("a desk says that its key is revoked, and with the new key the trader starts afresh", async () => {
   const auction = await market.list("theft", "+1h", LOTS);
   await send("robbed", auction, "north,1400");
   const stolen = market.backUp("robbed");
@@ -163,8 +163,8 @@ test("a desk says that its key is revoked, and with the new key it offers the bi
   await row(thief, "north", "Sealed").waitFor({ state: "detached" });
 
   const desk = await market.openAt(auction, await market.desk("robbed"));
-  await row(desk, "north", "1,400.00", "To place again").waitFor();
-  await press(desk, "Preview them again");
+  await row(desk, "north", "1,400.00", "Not counted").waitFor();
+  await type(desk, "north", "1400");
   await press(desk, "Seal and send 1 bid");
   await row(desk, "north", "1,400.00", "Sealed").waitFor();
   await cancel("theft");
