@@ -2,7 +2,7 @@
 import { count, money, sum } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Caveats, cents, type OwnBid, type Won } from "./api.ts";
+import { type Caveats, cents, lacksReceipt, type OwnBid, type Won } from "./api.ts";
 import { amount, sentence } from "./words.ts";
 
 const WON_COLUMNS: Column<Won>[] = [
@@ -37,7 +37,7 @@ export function Winnings({ winnings, bids }: { winnings: Won[]; bids: OwnBid[] }
 
 /** What has no receipt, in an auction that has not ended. */
 export function Unconfirmed({ bids, bidding }: { bids: OwnBid[]; bidding: boolean }) {
-  const due = bids.filter(({ state, rank, change }) => state === "unconfirmed" && (change || !rank));
+  const due = bids.filter(lacksReceipt);
   if (due.length === 0) {
     return null;
   }

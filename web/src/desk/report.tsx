@@ -2,7 +2,7 @@
 import { count, message, number } from "../ui/format.ts";
 import type { Tone } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, Declined, type Form, isSameBid, type Outcome, type Verdict } from "./api.ts";
+import { type Auction, Declined, type Form, isSameBid, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import type { Shown } from "./statement.ts";
 import { amount, lines, sentence } from "./words.ts";
@@ -72,9 +72,9 @@ function leftOut(form: Form, { rows }: Outcome): Form | undefined {
   return form.kind === "replace" && again.length > 0 ? { kind: "replace", rows: again } : undefined;
 }
 
-/** Whether the table leaves no doubt about the outcome's rows. A withdrawal from a lot that showed no bid has no row there. */
+/** Whether the table has the answers to the outcome's rows. A withdrawal from a lot that showed no bid has no row there. */
 const answers = ({ bids, caveats }: Shown, { rows }: Outcome) =>
-  !caveats.doubt && rows.every(({ bid }) => bid) && bids.every(({ state }) => state !== "unconfirmed");
+  !caveats.doubt && rows.every(({ bid }) => bid) && !bids.some(lacksReceipt);
 
 interface Props {
   auction: Auction;
