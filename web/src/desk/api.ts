@@ -144,10 +144,10 @@ export class Declined extends Error {
 const UNDER_WAY = 202;
 const UNDER_WAY_MS = 200;
 
-/** Whether it counts, or may. */
 /** A bid can also be unconfirmed with its receipt, and the table then says why. */
 export const lacksReceipt = ({ state, rank, change }: OwnBid) => state === "unconfirmed" && Boolean(change || !rank);
 
+/** Whether it counts, or may. */
 export const stands = ({ state }: OwnBid) => state === "acknowledged" || state === "unconfirmed";
 export const waits = ({ state }: OwnBid) => state === "waiting";
 
