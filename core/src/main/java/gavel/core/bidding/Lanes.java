@@ -8,10 +8,7 @@ import gavel.core.admission.DepositCounter;
 import gavel.core.admission.Deposits;
 import gavel.core.admission.Rooms;
 import gavel.core.host.Busy;
-import gavel.core.host.Meter;
-import gavel.core.host.Peer;
 import gavel.core.host.Self;
-import gavel.core.host.TickStep;
 import gavel.core.host.Timer;
 import gavel.core.lane.Allowances;
 import gavel.core.lane.Checker;
@@ -24,7 +21,6 @@ import gavel.core.lane.Replica;
 import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
 import gavel.core.lane.TickInbox;
-import gavel.core.lane.Ticker;
 import gavel.core.lane.Voter;
 import gavel.core.lane.Vouchers;
 import gavel.core.legacy.OldDeposits;
@@ -47,7 +43,6 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
-import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.Promise;
@@ -57,30 +52,24 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One auction's lanes at one process. It wires the parts together, routes their messages, and runs the tick. */
+/** One auction's lanes at one process. It wires the parts together, and routes their messages. */
 public final class Lanes {
     private static final int ROUNDS_PER_SWEEP = Timer.SWEEP.inStepsOf(Timer.AUCTION_ROUND);
-
-    /** The lane's id depends on the boot, so it exists only after recovery. */
-    private record Owner(Proposer proposer, Admission admission) {}
 
     private final Self self;
     private final Supplier<Auction> auction;
     private final BooleanSupplier open;
     private final Runnable onCertified;
-    private final List<Peer> others;
     private final Replica replica;
     private final Allowances allowances;
-    private final Ticker ticker;
+    private final Ticks ticks;
     private final TickInbox inbox;
-    private final Voter voter;
     private final Pace pace;
     private final Receipts receipts;
     private final Repair repair;
@@ -96,11 +85,8 @@ public final class Lanes {
     private final LateIndex lateIndex;
     private final StalledBatches stalled;
     private final Lookups lookups;
-    private @Nullable Owner owner;
+    private @Nullable OwnLane owner;
     private boolean ended;
-    private boolean draining;
-    private boolean settling;
-    private long settledNs;
     private int rounds;
 
     /**
@@ -124,14 +110,9 @@ public final class Lanes {
         this.auction = auction;
         this.open = open;
         this.onCertified = onCertified;
-        this.settledNs = self.host().monotonicNs() - Timer.BETWEEN_SETTLES.ns();
-        this.others = self.others();
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
-        this.ticker = new Ticker(self, new Steps(self.host().meter().stopwatch()));
         this.inbox = new TickInbox(self, auction.get(), replica, allowances);
-        this.voter =
-                new Voter(self, replica, listing.closeNs(), auction.get().hasLines(), this::isStalled, this::wakeAfter);
         this.pace = new Pace(self, replica);
         this.receipts = new Receipts(self, replica, pace, listing.closeNs(), this::beforeAskingAcks);
         this.repair = new Repair(self, replica, inbox, this::onFetched);
@@ -147,6 +128,19 @@ public final class Lanes {
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.lateIndex = new LateIndex(self, replica, open);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
+        this.ticks = new Ticks(
+                self,
+                auction.get(),
+                open,
+                onCertified,
+                replica,
+                inbox,
+                pace,
+                receipts,
+                repair,
+                vouchers,
+                checker,
+                stalled);
         this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
         this.lookups = new Lookups(self, replica, slots, barrier, receipts, checker);
         this.deposits = new Deposits(self, bidders, replica, counter, allotment, barrier);
@@ -188,7 +182,7 @@ public final class Lanes {
     public void submit(Entries entries, Sender sender, Consumer<Answers> reply) {
         if (owner == null) {
             Proposer proposer = new Proposer(self, replica);
-            owner = new Owner(
+            owner = new OwnLane(
                     proposer,
                     new Admission(
                             self,
@@ -203,7 +197,8 @@ public final class Lanes {
                             allotment,
                             inheritance,
                             open,
-                            ticker));
+                            ticks.ticker()));
+            ticks.proposeIn(owner);
         }
         Optional<Consumer<Answers>> taken =
                 open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
@@ -229,11 +224,11 @@ public final class Lanes {
     /** Takes any message of the lanes but a fetch, which {@code BatchServer} answers even when no lane is in memory. */
     public void onMessage(int sender, LaneMessage message) {
         switch (message) {
-            case LaneMessage.Tick tick -> onTick(sender, tick);
+            case LaneMessage.Tick tick -> ticks.onTick(sender, tick);
             case LaneMessage.AskVotes ask -> onAskVotes(sender, ask.batches());
             case LaneMessage.AskAcks ask -> {
-                voter.ackAgain(sender, ask.batches());
-                wake();
+                ticks.voter().ackAgain(sender, ask.batches());
+                ticks.wake();
             }
             case LaneMessage.AskCertificates ask ->
                 charge(sender, repair.server().sendFrom(sender, ask.batches()));
@@ -277,13 +272,14 @@ public final class Lanes {
         lateIndex.advance();
         allotment.countedUpTo(checker.checkedUpToNs());
         if (replica.isCut()) {
-            wake();
+            ticks.wake();
         }
     }
 
     /** Bidding is over here, by the seal, the cut or a cancellation. More than one of them may say so. */
     public void end(Reason reason) {
         ended = true;
+        ticks.end();
         self.host().doze(0, Duration.ZERO);
         replica.end();
         receipts.end(reason == Reason.CANCELLED);
@@ -302,8 +298,8 @@ public final class Lanes {
 
     /** Acks the last batches of the report that {@link Tips#report} has just made and saved. */
     public void ackReported() {
-        Voter.Decision decision = voter.decideWithReport();
-        self.store().afterSync(() -> sendAcks(decision));
+        Voter.Decision decision = ticks.voter().decideWithReport();
+        self.store().afterSync(() -> ticks.sendAcks(decision));
     }
 
     /** This shard's cut is in the log. */
@@ -314,7 +310,7 @@ public final class Lanes {
             receipts.cut();
             repair.fetchAll();
             checker.advance();
-            wake();
+            ticks.wake();
         }
     }
 
@@ -323,27 +319,6 @@ public final class Lanes {
         repair.stop();
         allotment.stop();
         lookups.stop();
-    }
-
-    private void onTick(int sender, LaneMessage.Tick tick) {
-        tick.acks().ifPresent(acks -> receipts.onAcks(sender, acks));
-        inbox.add(sender, tick);
-        if (ended) {
-            wake();
-        } else {
-            ticker.heard(sender, tick.number());
-            if (!draining && ticker.isIdle() && inbox.isHeavy()) {
-                draining = true;
-                self.host().after(Duration.ZERO, this::drainAhead);
-            }
-        }
-    }
-
-    private void drainAhead() {
-        draining = false;
-        if (ticker.isIdle() && !ended) {
-            inbox.drain();
-        }
     }
 
     private void onAskVotes(int sender, List<Promise> batches) {
@@ -359,7 +334,7 @@ public final class Lanes {
         inheritance.inherit(sender, batches);
         BatchId lowest = batches.getFirst().batch();
         replica.find(lowest.lane()).ifPresent(lane -> {
-            voter.voteAgain(lane);
+            ticks.voter().voteAgain(lane);
             charge(
                     sender,
                     repair.server().sendFrom(sender, List.of(new LaneMessage.Height(lane.id(), lowest.number()))));
@@ -367,7 +342,7 @@ public final class Lanes {
                 repair.askCertificates(sender, List.of(new LaneMessage.Height(lane.id(), lane.height() + 1)));
             }
         });
-        wake();
+        ticks.wake();
     }
 
     private void onCertified(int sender, LaneMessage.Certified message) {
@@ -381,7 +356,7 @@ public final class Lanes {
             }
         }
         onCertified.run();
-        wake();
+        ticks.wake();
     }
 
     private void askForVotes(Proposer proposer) {
@@ -401,130 +376,12 @@ public final class Lanes {
         if (replica.isCut()) {
             checker.advance();
         }
-        wake();
-    }
-
-    private boolean isStalled(Held batch) {
-        return stalled.has(batch);
+        ticks.wake();
     }
 
     private void beforeAskingAcks(Held batch) {
         if (!ended && stalled.has(batch)) {
             repair.poolTip(batch.lane());
-        }
-    }
-
-    private void wakeAfter(Duration delay) {
-        self.host().after(delay, this::wake);
-    }
-
-    /** After bidding there is no pace to keep, and no disk to wait for. */
-    private void wake() {
-        if (!ended) {
-            ticker.wake();
-        } else if (!settling) {
-            settling = true;
-            long restNs = settledNs + Timer.BETWEEN_SETTLES.ns() - self.host().monotonicNs();
-            self.host().after(Duration.ofNanos(Math.max(0, restNs)), this::settle);
-        }
-    }
-
-    /** Goes on counting votes after the seal, and acks again after the cut. */
-    private void settle() {
-        settling = false;
-        settledNs = self.host().monotonicNs();
-        inbox.drain();
-        replica.save();
-        checker.advance();
-        onCertified.run();
-        if (replica.isCut() && self.active()) {
-            sendAcks(voter.decideAfterCut());
-        }
-    }
-
-    private void sendAcks(Voter.Decision decision) {
-        decision.acks()
-                .ifPresent(acks -> self.broadcast(
-                        new LaneMessage.Tick(replica.auction(), 0, Optional.empty(), List.of(), Optional.of(acks))));
-    }
-
-    private final class Steps implements Ticker.Steps {
-        private final Meter.Stopwatch watch;
-        private Voter.Decision decision = Voter.Decision.NOTHING;
-
-        Steps(Meter.Stopwatch watch) {
-            this.watch = watch;
-        }
-
-        @Override
-        public void prepare() {
-            watch.start();
-            inbox.drain();
-            watch.lap(TickStep.PREPARE);
-        }
-
-        /** One sync makes the decisions durable. Meanwhile they are signed, and the latest bids are checked. */
-        @Override
-        public void tick(long number) {
-            watch.lap(TickStep.GATHER);
-            inbox.drain();
-            onCertified.run();
-            watch.lap(TickStep.READ);
-            long wallNs = self.host().wallNs();
-            boolean decided = open.getAsBoolean() && voter.decide(wallNs);
-            repair.askOwners(voter.unbacked());
-            replica.save();
-            watch.lap(TickStep.DECIDE);
-            decision = Voter.Decision.NOTHING;
-            if (decided) {
-                long startNs = self.host().monotonicNs();
-                self.store().afterSync(() -> onSynced(number, startNs));
-                decision = voter.sign();
-                ticker.signingTook(self.host().monotonicNs() - startNs);
-                watch.lap(TickStep.SIGN);
-            }
-            if (owner != null) {
-                owner.admission().checkForTick();
-                watch.lap(TickStep.CHECK);
-            }
-            if (!decided) {
-                send(number);
-            }
-        }
-
-        private void onSynced(long number, long startNs) {
-            watch.lap(TickStep.SYNC);
-            pace.syncTook(self.host().monotonicNs() - startNs);
-            send(number);
-        }
-
-        /** A proposal promises nothing, so it is made after the sync, and has this process's own vote a tick later. */
-        private void send(long number) {
-            long wallNs = self.host().wallNs();
-            Optional<Batch> batch = owner == null || !open.getAsBoolean()
-                    ? Optional.empty()
-                    : owner.admission().propose(wallNs);
-            watch.lap(TickStep.PROPOSE);
-            boolean speaks = batch.isPresent() || !decision.equals(Voter.Decision.NOTHING);
-            if (speaks) {
-                self.host().meter().ticked();
-                vouchers.tell();
-                self.host()
-                        .send(
-                                others,
-                                new LaneMessage.Tick(
-                                        replica.auction(), number, batch, decision.votes(), decision.acks()));
-            }
-            decision.votes().forEach(replica.votes()::add);
-            decision.acks().ifPresent(acks -> receipts.onAcks(self.validator(), acks));
-            if (batch.isPresent() || replica.votes().hasNews()) {
-                wake();
-            }
-            if (owner != null && speaks) {
-                owner.admission().advance();
-            }
-            watch.lap(TickStep.SEND);
-            ticker.finish(speaks ? OptionalLong.of(number) : OptionalLong.empty());
         }
     }
 }

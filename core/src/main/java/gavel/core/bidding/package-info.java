@@ -1,6 +1,6 @@
 /**
- * One auction's bidding at one process. {@link gavel.core.bidding.Lanes} wires four packages together, routes their
- * messages and runs the tick. docs/architecture.md has the protocol. A bid passes through them in this order.
+ * One auction's bidding at one process. {@link gavel.core.bidding.Lanes} wires four packages together and routes their
+ * messages, and {@code Ticks} runs the tick. docs/architecture.md has the protocol. A bid passes through them in this order.
  *
  * <ol>
  *   <li>{@link gavel.core.admission} checks it, and chooses it for this process's next batch.
