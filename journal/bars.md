@@ -43,13 +43,19 @@ Both are signed at one height, so the first to be logged used to overtake the se
 | --- | --- |
 | A holder of the first does not claim to hold the second | Tried first. The exchange still had to come back at the right moment, and a validator that had missed the first promised in vain |
 | The second names the first | The client can name only what the validators in reach have seen, so the same promise fails |
-| The later date is not overtaken | Chosen. No release has logged a revocation, so old logs are untouched |
+| The later date is not overtaken | Built second. With a clock that was wrong by more than the time between the two commands, the second was promised while the first one's key went on bidding |
+| A count of attempts, kept beside the exchange's key | A second machine counts from 1 again, which is the wrong clock once more |
+| Neither key is admitted | Chosen. No release has logged a revocation, so old logs are untouched |
 
-By itself that would let a stray attempt from a fast clock undo a revocation that was confirmed afterwards. So only an order that took effect
-gives way, and the client follows it with a repeat, which overtakes by height as ever. That costs one more block.
+Validators that hold one order each see the same two orders whichever was given first. So no rule without a clock can admit one of the keys. Revoking both keeps what each
+command promised, and it removed two rules: the one about dates, and the one by which a holder of both withheld its word. The price is that the exchange
+must repeat its command when the quorum is back, which the command has always told it to do. Leaders still propose the older date first, so with a right clock the second key is unused and
+the repeat admits it. With a wrong one it is revoked, and the trader needs a third.
 
-What remains takes a clock that is wrong by more than the time between the two commands, and holders of the second that never heard of the first
-(`HeldBarsTest.aRevocationThatASlowClockDatedIsNotPromisedInVain`).
+An account with no key would have needed a new case in the book, the tally and both clients. It gets a key made of hashes instead, under which nobody can sign.
+
+A stray attempt must not cross a revocation that was confirmed afterwards. So only an order that took effect can be crossed, and the client follows it with a repeat, which
+overtakes by height as ever. That costs one more block.
 
 ## A thief's flood
 

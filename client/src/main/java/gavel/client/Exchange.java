@@ -83,7 +83,10 @@ public final class Exchange {
         return urgently(new Instruction.Suspend(account, true));
     }
 
-    /** Revokes every key of the account but this one, also in the open auctions that its {@link Outcome.Barred} names. */
+    /**
+     * Revokes every key of the account but this one, also in the open auctions that its {@link Outcome.Barred} names. After
+     * {@link Outcome.Crossed} the account has no key until this is called again.
+     */
     public UrgentOrder revoke(String account, VerifyingKey replacement) {
         Instruction revoke = new Instruction.Revoke(account, replacement);
         UrgentOrder sent = urgently(revoke);
@@ -91,8 +94,8 @@ public final class Exchange {
     }
 
     /**
-     * An earlier revocation that a fast clock dated may still wait somewhere, and would pass for a later one. A repeat
-     * overtakes it, or is refused if it has come in between.
+     * An earlier revocation may still wait somewhere, and would cross this one. A repeat overtakes it, or is refused if it
+     * has come in between.
      */
     private CompletableFuture<Outcome> madeFinal(Instruction revoke, Outcome outcome) {
         return outcome instanceof Outcome.Barred barred && !barred.repeated()

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.cli.Failure;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -49,6 +50,13 @@ final class BarOrders {
                                     holders,
                                     "it will reach every open auction whose close had not come when it was signed",
                                     "It may reach the open auctions, but one may still close first"));
+            if (outcome instanceof Outcome.Crossed) {
+                throw new Failure(
+                        Exit.FAILED,
+                        ("another revocation, which named another key, was logged while this one waited. So all of %s's"
+                                        + " keys are revoked. Give the command again to name the one that it is to have")
+                                .formatted(account));
+            }
             boolean changed = changed(outcome);
             Outcome.Barred barred = (Outcome.Barred) outcome;
             Barred result = new Barred(

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.protocol.ledger.NoKey;
 import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
@@ -58,7 +59,7 @@ final class Books {
                     .column("deposit", Balance::deposit)
                     .column("suspended", balance -> balance.suspended() ? "yes" : "no");
             if (!table.isText()) {
-                report.column("key", Balance::key).versioned();
+                report.column("key", balance -> NoKey.is(balance.key()) ? "" : balance.key()).versioned();
             }
             table.print(
                     this,

@@ -129,7 +129,6 @@ public final class ControlLog {
         pool.submit(order);
         boolean holds = urgent.covers(order)
                 && !urgent.isPartlyLate(order)
-                && !urgent.isUndoneByRival(order)
                 && agreement.filter(it -> !it.mayHaveVotedAgainst(order)).isPresent();
         self.store().afterSync(() -> reply.accept(holds));
     }

@@ -74,21 +74,6 @@ final class UrgentOrders {
         return !(order.instruction() instanceof Instruction.Cancel) && ledger.hasCutAnAuctionAfter(order.issuedNs());
     }
 
-    /** Whether a held revocation that names another key will follow a held attempt at this one, and revoke its key. */
-    boolean isUndoneByRival(Order order) {
-        if (!(order.instruction() instanceof Instruction.Revoke revoke)) {
-            return false;
-        }
-        List<Order> byAge = held.stream()
-                .filter(other -> other.instruction().topic().equals(revoke.topic()))
-                .sorted(Comparator.comparingLong(Order::issuedNs))
-                .toList();
-        return byAge.stream()
-                .map(Order::instruction)
-                .dropWhile(other -> !other.equals(revoke))
-                .anyMatch(other -> !other.equals(revoke));
-    }
-
     /** Forgets those that are logged, or can no longer take effect. */
     void dropSpent() {
         for (Order order : all()) {

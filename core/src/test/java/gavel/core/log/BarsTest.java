@@ -72,6 +72,18 @@ class BarsTest {
     }
 
     @Test
+    void afterCrossedRevocationsALateOneDoesNotSayThatOldKeysCount() {
+        list("day", NOON);
+        Order crossing = market.order(ledger.height(), revoke(3));
+        give(revoke(2));
+        log(crossing);
+        ledger.apply(List.of(market.close("day", 0)));
+
+        assertThat(give(revoke(3))).isEqualTo(barred(false, ids("day"), ids()));
+        assertThat(statuses("day")).containsExactly(KeyStatus.REVOKED, KeyStatus.REVOKED, KeyStatus.UNKNOWN);
+    }
+
+    @Test
     void namingTheStolenKeyItselfIsRefused() {
         assertThat(give(revoke(1))).isEqualTo(new Outcome.Refused(Refusal.NOTHING_TO_REVOKE, "alice"));
     }

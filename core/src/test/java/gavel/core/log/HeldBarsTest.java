@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
 class HeldBarsTest {
@@ -76,39 +77,37 @@ class HeldBarsTest {
         assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "-1, false", "0, false", "1, true", "-1, true", "0, true"})
+    void aSecondRevocationVoidsTheFirstOnesKeyWhateverTheClockSays(long laterNs, boolean heldApart) {
+        Order first = signed(CLOSE_NS - 2, HEIGHT, REVOKE);
+        Order second = signed(CLOSE_NS - 2 + laterNs, HEIGHT, REVOKE_AGAIN);
+        net.lose = _ -> true;
+        assertThat(hold(first, 1, 2, 3)).containsOnly(true);
+        if (!heldApart) {
+            hold(second, 1, 2, 3);
+        }
+        assertThat(hold(second, 5, 6, 7)).containsOnly(true);
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+        assertThat(onceCut(2)).doesNotContain(KeyStatus.ADMITTED);
+        // Validators cannot tell this history from the one in which the two were given the other way round.
+        assertThat(onceCut(3)).doesNotContain(KeyStatus.ADMITTED);
+    }
+
     @Test
-    void theLaterOfTwoHeldRevocationsNamesTheKeyThatCounts() {
+    void theRepeatOfTheSecondOnceAQuorumIsBackAdmitsItsKey() {
         IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
-        assertThat(hold(signed(CLOSE_NS - 2, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(true);
-        assertThat(hold(signed(CLOSE_NS - 1, HEIGHT, REVOKE_AGAIN), 1, 2, 3, 4)).containsOnly(true);
+        Order second = signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN);
+        assertThat(hold(signed(CLOSE_NS - 3, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(true);
+        assertThat(hold(second, 1, 2, 3, 4)).containsOnly(true);
         net.start(5, 6, 7);
+        net.msUntil(() -> net.log(1).ledger().decided(second).isPresent());
+
+        hold(signed(CLOSE_NS - 1, net.log(1).ledger().height(), REVOKE_AGAIN), 1, 2, 3, 4);
         assertThat(onceCut(2)).containsOnly(KeyStatus.REVOKED);
         assertThat(onceCut(3)).containsOnly(KeyStatus.ADMITTED);
-    }
-
-    @Test
-    void soItDoesIfItsHoldersNeverHeardOfTheFirst() {
-        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
-        assertThat(holdApart(signed(CLOSE_NS - 2, HEIGHT, REVOKE), signed(CLOSE_NS - 1, HEIGHT, REVOKE_AGAIN)))
-                .containsOnly(true);
-        assertThat(onceCut(3)).containsOnly(KeyStatus.ADMITTED);
-    }
-
-    @Test
-    void nobodyClaimsToHoldARevocationThatAHeldOneWillUndo() {
-        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
-        hold(signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN), 1, 2, 3, 4);
-        assertThat(hold(signed(CLOSE_NS - 3, HEIGHT, REVOKE), 1, 2, 3, 4)).containsOnly(false);
-        assertThat(hold(inTime, 1, 2, 3, 4)).containsOnly(false);
-    }
-
-    @Test
-    @ExpectedToFail("only their dates order two revocations that no validator has both of")
-    void aRevocationThatASlowClockDatedIsNotPromisedInVain() {
-        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
-        List<Boolean> claims = holdApart(inTime, signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN));
-        assertThat(claims.contains(false) || !onceCut(2).contains(KeyStatus.ADMITTED))
-                .isTrue();
     }
 
     @Test
@@ -142,16 +141,6 @@ class HeldBarsTest {
         List<Boolean> replies = new ArrayList<>();
         IntStream.of(validators).forEach(validator -> net.log(validator).hold(order, replies::add));
         net.msUntil(() -> replies.size() == validators.length);
-        return replies;
-    }
-
-    /** Three hold each order while every link is cut. Returns what the second three said. */
-    private List<Boolean> holdApart(Order first, Order second) {
-        var usual = net.lose;
-        net.lose = _ -> true;
-        hold(first, 1, 2, 3);
-        List<Boolean> replies = hold(second, 5, 6, 7);
-        net.lose = usual;
         return replies;
     }
 

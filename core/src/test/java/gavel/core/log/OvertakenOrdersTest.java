@@ -1,5 +1,6 @@
 package gavel.core.log;
 
+import gavel.protocol.ledger.NoKey;
 import static gavel.core.log.Market.credit;
 import static gavel.core.log.Market.enrol;
 import static gavel.core.log.Market.key;
@@ -68,11 +69,29 @@ class OvertakenOrdersTest {
         assertThat(log(attempt)).isEqualTo(OVERTAKEN);
     }
 
-    @Test
-    void ofTwoRevocationsSignedAtOneHeightTheLaterStandsThoughItIsLoggedFirst() {
-        Order first = sign(Signer.WITH_THE_HEIGHT, new Instruction.Revoke("alice", key(2)));
+    @ParameterizedTest
+    @EnumSource(names = {"WITH_THE_HEIGHT", "WITH_THE_HEIGHT_AND_A_FAST_CLOCK"})
+    void twoRevocationsSignedAtOneHeightLeaveNoKeyUntilAThird(Signer signer) {
+        Order crossing = sign(signer, new Instruction.Revoke("alice", key(2)));
+        Order stray = sign(signer, new Instruction.Revoke("alice", key(4)));
         give(new Instruction.Revoke("alice", key(3)));
-        assertThat(log(first)).isEqualTo(OVERTAKEN);
+        assertThat(log(crossing)).isEqualTo(new Outcome.Crossed());
+        assertThat(log(stray)).isEqualTo(OVERTAKEN);
+        assertThat(List.of(key(1), key(3))).allMatch(ledger::isRevoked);
+        assertThat(ledger.account("alice").orElseThrow().key()).matches(NoKey::is);
+
+        assertThat(give(new Instruction.Revoke("alice", key(3))))
+                .isEqualTo(new Outcome.Refused(Refusal.KEY_TAKEN, "alice"));
+        give(crossing.instruction());
+        assertThat(ledger.account("alice").orElseThrow().key()).isEqualTo(key(2));
+    }
+
+    @Test
+    void twoAttemptsAtOneRevocationDoNotCross() {
+        Order attempt = sign(Signer.WITH_THE_HEIGHT, new Instruction.Revoke("alice", key(2)));
+        give(attempt.instruction());
+        assertThat(log(attempt).isRepeat()).isTrue();
+        assertThat(ledger.account("alice").orElseThrow().key()).isEqualTo(key(2));
     }
 
     @ParameterizedTest

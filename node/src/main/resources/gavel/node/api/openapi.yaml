@@ -1301,6 +1301,7 @@ components:
         - {$ref: "#/components/schemas/Outcome.Cancelled"}
         - {$ref: "#/components/schemas/Outcome.Refused"}
         - {$ref: "#/components/schemas/Outcome.Barred"}
+        - {$ref: "#/components/schemas/Outcome.Crossed"}
       discriminator:
         propertyName: type
         mapping:
@@ -1310,6 +1311,7 @@ components:
           cancelled: "#/components/schemas/Outcome.Cancelled"
           refused: "#/components/schemas/Outcome.Refused"
           barred: "#/components/schemas/Outcome.Barred"
+          crossed: "#/components/schemas/Outcome.Crossed"
     Outcome.Applied:
       type: object
       required: [type]
@@ -1330,6 +1332,11 @@ components:
         type: {type: string, enum: [cancelled]}
         auction: {$ref: "#/components/schemas/Digest"}
         reason: {type: string}
+    Outcome.Crossed:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string, enum: [crossed]}
     Outcome.Listed:
       type: object
       required: [type, auction]

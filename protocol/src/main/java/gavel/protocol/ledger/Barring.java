@@ -53,7 +53,8 @@ final class Barring {
                 reached.add(auction.id());
                 voided.add(auction.id());
             } else {
-                (auction.bidders().keys(account).suspended() ? reached : missed).add(auction.id());
+                AuctionKeys keys = auction.bidders().keys(account);
+                (keys.suspended() || NoKey.is(keys.key()) ? reached : missed).add(auction.id());
             }
         }
         boolean addsBar = revokesKey || !voided.isEmpty();

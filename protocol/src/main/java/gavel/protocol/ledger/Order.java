@@ -16,7 +16,7 @@ import java.util.Arrays;
  *
  * <p>An order is <i>overtaken</i>, and changes nothing, if another on its {@link Instruction#topic} was decided after it
  * was signed. So the outcome of a repeat ends every earlier attempt, wherever that still waits. The one exception
- * is that a revocation which takes effect does not overtake a revocation with a later date.
+ * is a revocation that has {@linkplain Outcome.Crossed crossed} another.
  *
  * @param issuedNs the exchange's clock, which tells apart two orders with the same instruction
  */

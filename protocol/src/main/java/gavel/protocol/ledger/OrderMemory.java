@@ -64,23 +64,25 @@ public final class OrderMemory {
 
     /** Whether an order on the same topic has been decided, or may have been, since this one was signed. */
     boolean isOvertaken(Order order) {
-        Digest topic = order.instruction().topic();
         return order.precedes(forgottenNs, forgottenHeight)
-                || topics.values().stream()
-                        .filter(known -> known.topic().equals(topic))
-                        .map(known -> Objects.requireNonNull(byOrder.get(known.order())))
-                        .anyMatch(other -> order.precedes(other.issuedNs(), other.height()) && !corrects(order, other));
+                || !decidedSince(order).isEmpty();
     }
 
-    /**
-     * Revocations that wait out one outage have the same height, so only their dates say which names the key to keep. A
-     * repeat gives no such leave, and so still ends every earlier attempt.
-     */
-    private static boolean corrects(Order order, Decided other) {
-        return order.instruction() instanceof Instruction.Revoke
-                && other.outcome() instanceof Outcome.Barred barred
-                && !barred.repeated()
-                && other.issuedNs() < order.issuedNs();
+    /** Whether only bars that took effect have overtaken it. A repeat is none, and so ends every earlier attempt. */
+    boolean isOvertakenOnlyByBars(Order order) {
+        return isOvertaken(order)
+                && !order.precedes(forgottenNs, forgottenHeight)
+                && decidedSince(order).stream()
+                        .allMatch(other -> other.outcome() instanceof Outcome.Barred barred && !barred.repeated());
+    }
+
+    private List<Decided> decidedSince(Order order) {
+        Digest topic = order.instruction().topic();
+        return topics.values().stream()
+                .filter(known -> known.topic().equals(topic))
+                .map(known -> Objects.requireNonNull(byOrder.get(known.order())))
+                .filter(other -> order.precedes(other.issuedNs(), other.height()))
+                .toList();
     }
 
     /** Call it before the order is remembered. */

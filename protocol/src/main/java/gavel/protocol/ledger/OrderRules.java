@@ -67,6 +67,12 @@ final class OrderRules {
             case Instruction.Suspend(String account, boolean suspended) ->
                 suspended ? barring.suspend(account, draft.suspend(account, true)) : draft.suspend(account, false);
             case Instruction.SuspendV1(String account, boolean suspended) -> draft.suspend(account, suspended);
+            case Instruction.Revoke(String account, VerifyingKey key) when crosses(order, account, key) -> {
+                VerifyingKey none = NoKey.after(order.subject());
+                yield new Ruling(
+                        new Outcome.Crossed(),
+                        barring.revoke(account, none, draft.changeKey(account, none)).effect());
+            }
             case Instruction.Revoke(String account, VerifyingKey key) ->
                 barring.revoke(account, key, draft.changeKey(account, key));
             case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
@@ -84,6 +90,12 @@ final class OrderRules {
             case Instruction.Inherit page -> inherit(page, draft);
             case Instruction.InheritV1 page -> inherit(page.current(), draft);
         };
+    }
+
+    /** Revocations that wait out one outage have the same height, so nothing sure says which was given last. */
+    private boolean crosses(Order order, String account, VerifyingKey key) {
+        return orders.isOvertakenOnlyByBars(order)
+                && !accounts.named(account).orElseThrow().key().equals(key);
     }
 
     private Ruling handOver(Roster next, ThresholdKey key) {

@@ -66,6 +66,13 @@ public sealed interface Outcome {
         }
     }
 
+    /**
+     * Two revocations named different keys, and each was signed before the other was logged. Either may have been given
+     * because the other's key is unsafe, so the account now has {@linkplain NoKey no key} until a further revocation.
+     */
+    @Tag(7)
+    record Crossed() implements Outcome {}
+
     /** Votes carry outcomes, and a liar's votes are kept for a while. */
     private static void requireShort(String text) {
         if (text.length() > Instruction.Cancel.MAX_REASON_CHARS) {

@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim.check;
 
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.NoKey;
 import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
@@ -176,6 +178,11 @@ final class LogWatch {
                         () -> "%s reached %s, and should have reached %s"
                                 .formatted(order.instruction(), names(barred.reached()), names(reached)));
             }
+            case Outcome.Crossed _ ->
+                books.bar(
+                        new Instruction.Revoke(
+                                ((Instruction.Revoke) order.instruction()).account(), NoKey.after(order.subject())),
+                        order.issuedNs());
             case Outcome.Repeated _, Outcome.Refused _ -> {}
         }
     }
