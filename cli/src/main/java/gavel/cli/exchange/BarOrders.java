@@ -1,7 +1,7 @@
 package gavel.cli.exchange;
 
-import gavel.cli.Failure;
 import gavel.cli.Exit;
+import gavel.cli.Failure;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.ClusterException;

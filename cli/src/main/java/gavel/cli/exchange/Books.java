@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.protocol.ledger.NoKey;
 import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
@@ -13,6 +12,7 @@ import gavel.client.sheet.Report;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
+import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.Result;
@@ -59,7 +59,8 @@ final class Books {
                     .column("deposit", Balance::deposit)
                     .column("suspended", balance -> balance.suspended() ? "yes" : "no");
             if (!table.isText()) {
-                report.column("key", balance -> NoKey.is(balance.key()) ? "" : balance.key()).versioned();
+                report.column("key", balance -> NoKey.is(balance.key()) ? "" : balance.key())
+                        .versioned();
             }
             table.print(
                     this,

@@ -1,6 +1,5 @@
 package gavel.core.log;
 
-import gavel.protocol.ledger.NoKey;
 import static gavel.core.log.Market.credit;
 import static gavel.core.log.Market.enrol;
 import static gavel.core.log.Market.key;
@@ -14,6 +13,7 @@ import gavel.protocol.Money;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;

@@ -326,7 +326,12 @@ public final class Ledger {
             try {
                 Ruling ruling = rules.rule(order);
                 // Of two attempts that cross, the second is told that the thing is done.
-                RefusedException.unless(ruling.outcome().isRepeat() || ruling.outcome() instanceof Outcome.Crossed || !orders.isOvertaken(order), Refusal.TOO_OLD, "");
+                RefusedException.unless(
+                        ruling.outcome().isRepeat()
+                                || ruling.outcome() instanceof Outcome.Crossed
+                                || !orders.isOvertaken(order),
+                        Refusal.TOO_OLD,
+                        "");
                 judged = new Judged(order, ruling);
             } catch (RefusedException refused) {
                 judged = new Judged(order, Ruling.unchanged(refused.outcome()));

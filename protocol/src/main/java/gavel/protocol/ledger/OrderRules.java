@@ -67,11 +67,13 @@ final class OrderRules {
             case Instruction.Suspend(String account, boolean suspended) ->
                 suspended ? barring.suspend(account, draft.suspend(account, true)) : draft.suspend(account, false);
             case Instruction.SuspendV1(String account, boolean suspended) -> draft.suspend(account, suspended);
-            case Instruction.Revoke(String account, VerifyingKey key) when crosses(order, account, key) -> {
+            case Instruction.Revoke(String account, VerifyingKey key)
+            when crosses(order, account, key) -> {
                 VerifyingKey none = NoKey.after(order.subject());
                 yield new Ruling(
                         new Outcome.Crossed(),
-                        barring.revoke(account, none, draft.changeKey(account, none)).effect());
+                        barring.revoke(account, none, draft.changeKey(account, none))
+                                .effect());
             }
             case Instruction.Revoke(String account, VerifyingKey key) ->
                 barring.revoke(account, key, draft.changeKey(account, key));

@@ -1,7 +1,5 @@
 package gavel.rehearsal.sim.check;
 
-import gavel.protocol.ledger.Instruction;
-import gavel.protocol.ledger.NoKey;
 import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
@@ -11,7 +9,9 @@ import gavel.core.Validator;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.log.BlockHeader;
