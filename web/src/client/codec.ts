@@ -21,6 +21,13 @@ class Input {
     return this.bytes.length - this.at;
   }
 
+  /** Passes over the next byte if it is this one. */
+  skip(byte: number): boolean {
+    const found = this.bytes[this.at] === byte;
+    this.at += Number(found);
+    return found;
+  }
+
   take(size: number): Uint8Array {
     check(size <= this.left, "the message is cut short");
     this.at += size;
@@ -146,11 +153,41 @@ export function optional<T>(codec: Codec<T>): Codec<T | undefined> {
   };
 }
 
-export function record<F extends Fields>(fields: F): Codec<{ [K in keyof F]: Value<F[K]> }> {
+const ADDED_MARK = 255;
+
+interface Added<T> extends Codec<T | undefined> {
+  added: true;
+}
+
+/** A field that its record gained later. It takes no bytes where it is absent, so older values keep their encodings. */
+export function added<T>(codec: Codec<T>): Added<T> {
+  return {
+    added: true,
+    read: (input) => (input.skip(ADDED_MARK) ? codec.read(input) : undefined),
+    encode: (value) =>
+      value === undefined ? Uint8Array.of() : concatBytes(Uint8Array.of(ADDED_MARK), codec.encode(value)),
+  };
+}
+
+type Values<F> = { [K in keyof F as F[K] extends Added<unknown> ? never : K]: Value<F[K]> } & {
+  [K in keyof F as F[K] extends Added<unknown> ? K : never]?: Value<F[K]>;
+};
+
+export function record<F extends Fields>(fields: F): Codec<Values<F>> {
   const entries = Object.entries(fields);
   return {
-    read: (input) => Object.fromEntries(entries.map(([name, codec]) => [name, codec.read(input)])) as never,
-    encode: (value) => concatBytes(...entries.map(([name, codec]) => codec.encode(value[name]))),
+    read: (input) => {
+      const values: Record<string, unknown> = {};
+      for (const [name, codec] of entries) {
+        const value = codec.read(input);
+        if (value !== undefined || !("added" in codec)) {
+          values[name] = value;
+        }
+      }
+      return values as Values<F>;
+    },
+    encode: (value) =>
+      concatBytes(...entries.map(([name, codec]) => codec.encode((value as Record<string, unknown>)[name]))),
   };
 }
 

@@ -1,16 +1,33 @@
 /** The records of docs/wire-format.md. Each name is a codec and the type that it decodes to. */
 import type { Value } from "./codec.ts";
-import { bool, bytes, choice, hex, int, list, long, money, optional, record, text, union } from "./codec.ts";
+import { added, bool, bytes, choice, hex, int, list, long, money, optional, record, text, union } from "./codec.ts";
 
 export const Digest = hex(32);
 
 export const Path = record({ index: int, count: int, siblings: list(Digest) });
 export type Path = Value<typeof Path>;
 
+/** A lot with a `quantity` is sold by the megawatt, and its prices are for each MWh. */
+const Product = record({
+  quantity: optional(int),
+  minutes: int,
+  deliveryStart: optional(text),
+  border: optional(text),
+  eic: optional(text),
+});
+
+/** A listing that has none goes by the first of each. */
+const MarketRules = record({
+  ties: choice("earliest", "equal"),
+  collateral: choice("deposit", "limit"),
+  disclosure: choice("public", "confidential"),
+});
+
 export const Listing = record({
   name: text,
   closeNs: long,
-  lots: list(record({ name: text, deposit: optional(money), lowest: money, highest: money })),
+  rules: added(MarketRules),
+  lots: list(record({ name: text, product: added(Product), deposit: optional(money), lowest: money, highest: money })),
 });
 export type Listing = Value<typeof Listing>;
 
@@ -63,7 +80,7 @@ const CertifiedHeader = record({ header: BatchHeader, certificate: Certificate }
 export const Receipt = record({ next: CertifiedHeader, path: Path });
 export type Receipt = Value<typeof Receipt>;
 
-export const Rank = record({ stampNs: long, shard: int, lane: LaneId, batch: int, index: int });
+export const Rank = record({ stampNs: long, shard: int, lane: LaneId, batch: int, member: added(int), index: int });
 export type Rank = Value<typeof Rank>;
 
 const Reason = choice(
@@ -116,8 +133,10 @@ export type OwnEntries = Value<typeof OwnEntries>;
 
 export const LotResult = record({
   lot: text,
+  withdrawn: added(bool),
   reserve: optional(money),
   rows: int,
+  cleared: added(record({ askedMw: long, soldMw: int, price: optional(money) })),
   winner: optional(record({ slot: Digest, account: text, amount: money, rank: Rank })),
 });
 export type LotResult = Value<typeof LotResult>;
@@ -140,7 +159,18 @@ const Row = record({
   deposit: money,
   rank: Rank,
   replaces: optional(Digest),
-  standing: choice("funded", "bad_signature", "unfunded", "withdrawn", "applied", "void", "revoked", "suspended"),
+  standing: choice(
+    "funded",
+    "bad_signature",
+    "unfunded",
+    "withdrawn",
+    "applied",
+    "void",
+    "revoked",
+    "suspended",
+    "incomplete",
+    "lot_withdrawn",
+  ),
 });
 export type Row = Value<typeof Row>;
 

@@ -23,7 +23,8 @@ export function compareRanks(a: Rank, b: Rank): number {
     a.lane.owner - b.lane.owner ||
     a.lane.boot - b.lane.boot ||
     a.batch - b.batch ||
-    a.index - b.index
+    a.index - b.index ||
+    (a.member ?? -1) - (b.member ?? -1)
   );
 }
 

@@ -39,6 +39,8 @@ export const ROW_STATUS: Record<RowStatus, [label: string, tone: Tone]> = {
   bad_signature: ["Bad signature", "wait"],
   unopenable: ["Unopenable", "wait"],
   revoked: ["Key revoked", "wait"],
+  incomplete: ["Set incomplete", "wait"],
+  lot_withdrawn: ["Lot withdrawn", "plain"],
   suspended: ["Account suspended", "wait"],
 };
 

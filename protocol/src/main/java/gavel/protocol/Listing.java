@@ -1,5 +1,9 @@
 package gavel.protocol;
 
+import gavel.protocol.market.Delivery;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Product;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.util.HashSet;
@@ -11,8 +15,9 @@ import java.util.Set;
  * The public terms of an auction. A bid names a lot by its position here.
  *
  * @param closeNs nanoseconds since 1970, UTC
+ * @param rules empty for the default ones, so that a listing has one encoding. Read them with {@link #market}
  */
-public record Listing(String name, long closeNs, List<Lot> lots) {
+public record Listing(String name, long closeNs, @Added Optional<MarketRules> rules, List<Lot> lots) {
     public static final int MAX_LOTS = 50_000;
     private static final Domain ID = new Domain("auction");
 
@@ -22,7 +27,8 @@ public record Listing(String name, long closeNs, List<Lot> lots) {
      * @param deposit what clients put down unless told otherwise
      * @param lowest with {@code highest}, the range outside which a client takes an amount for a slip
      */
-    public record Lot(String name, Optional<Money> deposit, Money lowest, Money highest) {
+    public record Lot(
+            String name, @Added Optional<Product> product, Optional<Money> deposit, Money lowest, Money highest) {
         public Lot {
             Names.checkLot(name);
             if (lowest.compareTo(highest) > 0) {
@@ -30,8 +36,30 @@ public record Listing(String name, long closeNs, List<Lot> lots) {
             }
         }
 
+        public Lot(String name, Optional<Money> deposit, Money lowest, Money highest) {
+            this(name, Optional.empty(), deposit, lowest, highest);
+        }
+
         public static Lot named(String name) {
             return new Lot(name, Optional.empty(), Money.ZERO, Money.MAX);
+        }
+
+        public Lot with(Product delivered) {
+            return new Lot(name, Optional.of(delivered), deposit, lowest, highest);
+        }
+
+        /** 0 for a lot that is sold whole. */
+        public int offeredMw() {
+            return product.flatMap(Product::quantity).orElse(0);
+        }
+
+        public boolean isDivisible() {
+            return offeredMw() > 0;
+        }
+
+        /** Empty for a lot that is sold whole, whose amounts are money as they are. */
+        public Optional<Delivery> delivery() {
+            return product.filter(_ -> isDivisible()).map(sold -> new Delivery(sold.minutes()));
         }
     }
 
@@ -44,12 +72,31 @@ public record Listing(String name, long closeNs, List<Lot> lots) {
         if (lots.isEmpty() || lots.size() > MAX_LOTS) {
             throw new IllegalArgumentException("an auction has 1 to " + MAX_LOTS + " lots, not " + lots.size());
         }
+        if (rules.equals(Optional.of(MarketRules.DEFAULT))) {
+            throw new IllegalArgumentException("a listing leaves the default rules out");
+        }
         Set<String> names = new HashSet<>();
         for (Lot lot : lots) {
             if (!names.add(lot.name())) {
                 throw new IllegalArgumentException("lot " + lot.name() + " is listed twice");
             }
         }
+    }
+
+    public Listing(String name, long closeNs, MarketRules market, List<Lot> lots) {
+        this(name, closeNs, Optional.of(market).filter(chosen -> !chosen.equals(MarketRules.DEFAULT)), lots);
+    }
+
+    public Listing(String name, long closeNs, List<Lot> lots) {
+        this(name, closeNs, MarketRules.DEFAULT, lots);
+    }
+
+    public MarketRules market() {
+        return rules.orElse(MarketRules.DEFAULT);
+    }
+
+    public boolean hasDivisibleLots() {
+        return lots.stream().anyMatch(Lot::isDivisible);
     }
 
     /** The auction id. The cluster's id covers the key, its epoch and the shard count. */

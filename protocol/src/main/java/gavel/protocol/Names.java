@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.regex.Pattern;
 
-/** The rules for names. A lot's is free text. All others are plain, because they are put in paths and file names. */
+/** The rules for names. A lot's and a border's are free text. All others are plain, because they are put in paths and file names. */
 public final class Names {
     private static final int MAX_BYTES = 64;
     private static final int SHOWN = 80;
@@ -25,14 +25,19 @@ public final class Names {
 
     /** The same for a lot. Whoever shows its name must escape it, and requests name a lot by its position. */
     public static String checkLot(String name) {
+        return checkText("lot", name);
+    }
+
+    /** The same for anything else whose name is free text. */
+    public static String checkText(String what, String name) {
         if (name.isEmpty() || name.getBytes(StandardCharsets.UTF_8).length > MAX_BYTES) {
-            throw refusal("lot", name, "is not 1 to " + MAX_BYTES + " bytes long in UTF-8");
+            throw refusal(what, name, "is not 1 to " + MAX_BYTES + " bytes long in UTF-8");
         }
         if (!WORDS.matcher(name).matches()) {
-            throw refusal("lot", name, "has an invisible or damaged character, or a stray space");
+            throw refusal(what, name, "has an invisible or damaged character, or a stray space");
         }
         if (!Normalizer.isNormalized(name, Normalizer.Form.NFC)) {
-            throw refusal("lot", name, "is not in Unicode's composed form, NFC");
+            throw refusal(what, name, "is not in Unicode's composed form, NFC");
         }
         return name;
     }

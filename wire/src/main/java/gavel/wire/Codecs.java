@@ -23,6 +23,8 @@ final class Codecs {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.publicLookup();
     private static final MethodType UNARY = MethodType.genericMethodType(1);
 
+    private static final byte ADDED_MARK = (byte) 255;
+
     private static final Codec INT =
             Codec.of(ByteBuffer::getInt, (v, out) -> out.putInt((int) v), Scale.fixed(Integer.BYTES, Integer.BYTES));
     private static final Codec LONG =
@@ -126,7 +128,9 @@ final class Codecs {
         Scale[] scales = new Scale[count];
         MethodHandle writer = MethodHandles.empty(INT.writer().type());
         for (int i = count - 1; i >= 0; i--) {
-            Codec codec = of(components[i].getGenericType());
+            Codec codec = components[i].isAnnotationPresent(Added.class)
+                    ? added(components[i])
+                    : of(components[i].getGenericType());
             MethodHandle getter = LOOKUP.unreflect(components[i].getAccessor()).asType(UNARY);
             types[i] = components[i].getType();
             readers[i] = codec.reader();
@@ -214,6 +218,25 @@ final class Codecs {
                     optional.ifPresent(value -> element.write(value, out));
                 },
                 in -> choice(in, 2) == 1 ? Scale.OBJECT + element.scale().weigh(in) : Integer.BYTES);
+    }
+
+    private static Codec added(RecordComponent component) {
+        Codec element = of(((ParameterizedType) component.getGenericType()).getActualTypeArguments()[0]);
+        return Codec.of(
+                in -> takeAddedMark(in) ? Optional.of(element.read(in)) : Optional.empty(),
+                (v, out) -> ((Optional<?>) v).ifPresent(value -> {
+                    out.putByte(ADDED_MARK);
+                    element.write(value, out);
+                }),
+                in -> takeAddedMark(in) ? Scale.OBJECT + element.scale().weigh(in) : Integer.BYTES);
+    }
+
+    private static boolean takeAddedMark(ByteBuffer in) {
+        boolean marked = in.get() == ADDED_MARK;
+        if (!marked) {
+            in.position(in.position() - 1);
+        }
+        return marked;
     }
 
     private static int choice(ByteBuffer in, int choices) {

@@ -11,7 +11,7 @@ import java.util.function.Function;
  *   <li>{@code int} and {@code long}: 4 and 8 bytes, big-endian. {@code boolean}: one byte, 0 or 1.
  *   <li>An enum: one byte, its position. A {@link Fixed}: its bytes.
  *   <li>{@code byte[]}, {@code String} (UTF-8) and {@code List}: an int count, then the content.
- *   <li>{@code Optional}: a boolean, then the value if there is one.
+ *   <li>{@code Optional}: a boolean, then the value if there is one. But see {@link Added}.
  *   <li>A record: its components in order. A sealed interface: the record's {@link Tag}, then the record.
  * </ul>
  *

@@ -94,4 +94,23 @@ public class WireTest {
 
         assertThat(Wire.encode(new Parts(arrays, 7))).isEqualTo(Arrays.copyOf(expected.array(), expected.position()));
     }
+
+    public record Before(int size, List<Long> marks) {}
+
+    public record After(int size, @Added Optional<Colour> colour, List<Long> marks) {}
+
+    @Test
+    void aRecordThatGainsAComponentKeepsItsOlderEncodings() {
+        byte[] old = Wire.encode(new Before(-1, List.of(2L)));
+        After same = new After(-1, Optional.empty(), List.of(2L));
+        assertThat(Wire.encode(same)).isEqualTo(old);
+        assertThat(Wire.decode(After.class, old)).isEqualTo(same);
+
+        After green = new After(1, Optional.of(Colour.GREEN), List.of());
+        assertThat(HexFormat.of().formatHex(Wire.encode(green))).isEqualTo("00000001" + "ff01" + "00000000");
+        assertThat(Wire.decode(After.class, Wire.encode(green))).isEqualTo(green);
+        assertThat(Wire.decodedBytes(After.class, ByteBuffer.wrap(Wire.encode(green))))
+                .isPositive();
+        assertThatThrownBy(() -> Wire.decode(Before.class, Wire.encode(green))).isInstanceOf(MalformedException.class);
+    }
 }

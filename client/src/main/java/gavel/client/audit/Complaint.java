@@ -181,7 +181,15 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
         Verdict verdict = switch (row.status()) {
             case WON, LOST, APPLIED -> Verdict.COUNTED;
             case WITHDRAWN -> Verdict.OVERRIDDEN;
-            case REVOKED, SUSPENDED, UNFUNDED, OVER_DEPOSIT, UNOPENABLE, BAD_SIGNATURE, VOID -> Verdict.EXCLUDED;
+            case REVOKED,
+                    SUSPENDED,
+                    UNFUNDED,
+                    OVER_DEPOSIT,
+                    UNOPENABLE,
+                    BAD_SIGNATURE,
+                    VOID,
+                    INCOMPLETE,
+                    LOT_WITHDRAWN -> Verdict.EXCLUDED;
         };
         String fate = switch (row.status()) {
             case WON -> "and it won";
@@ -189,6 +197,8 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
             case APPLIED -> "and the withdrawal took effect";
             case WITHDRAWN -> "but the account replaced or withdrew it";
             case REVOKED -> "but the exchange revoked the key that signed it";
+            case INCOMPLETE -> "but its set was not complete at the close";
+            case LOT_WITHDRAWN -> "but the exchange withdrew its lot";
             case SUSPENDED -> "but the exchange suspended its account";
             case UNFUNDED -> "but its deposit did not fit the account's funds";
             case OVER_DEPOSIT -> "but its amount exceeds its deposit";

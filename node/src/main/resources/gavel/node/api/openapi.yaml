@@ -840,6 +840,9 @@ components:
       properties:
         key: {$ref: "#/components/schemas/Element"}
         elements: {$ref: "#/components/schemas/Elements"}
+    Collateral:
+      type: string
+      enum: [deposit, limit]
     Combination:
       type: object
       required: [chunk, form, claim, proofs]
@@ -943,6 +946,9 @@ components:
         reports: {type: array, items: {$ref: "#/components/schemas/Report"}}
     Digest:
       {type: string, pattern: '^[0-9a-f]{64}$'}
+    Disclosure:
+      type: string
+      enum: [public, confidential]
     Element:
       {type: string, pattern: '^[0-9a-f]{64}$'}
     Elements:
@@ -1174,12 +1180,14 @@ components:
       properties:
         name: {type: string}
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
+        rules: {$ref: "#/components/schemas/MarketRules"}
         lots: {type: array, items: {$ref: "#/components/schemas/Listing.Lot"}}
     Listing.Lot:
       type: object
       required: [name, lowest, highest]
       properties:
         name: {type: string}
+        product: {$ref: "#/components/schemas/Product"}
         deposit: {$ref: "#/components/schemas/Money"}
         lowest: {$ref: "#/components/schemas/Money"}
         highest: {$ref: "#/components/schemas/Money"}
@@ -1188,9 +1196,18 @@ components:
       required: [lot, rows]
       properties:
         lot: {type: string}
+        withdrawn: {type: boolean}
         reserve: {$ref: "#/components/schemas/Money"}
         rows: {type: integer}
+        cleared: {$ref: "#/components/schemas/LotResult.Cleared"}
         winner: {$ref: "#/components/schemas/Offer"}
+    LotResult.Cleared:
+      type: object
+      required: [askedMw, soldMw]
+      properties:
+        askedMw: {type: integer, format: int64}
+        soldMw: {type: integer}
+        price: {$ref: "#/components/schemas/Money"}
     LotShares:
       type: object
       required: [sealed, shares]
@@ -1206,6 +1223,13 @@ components:
         lot: {type: integer}
         entries: {$ref: "#/components/schemas/Entries"}
         reserve: {$ref: "#/components/schemas/Ciphertext"}
+    MarketRules:
+      type: object
+      required: [ties, collateral, disclosure]
+      properties:
+        ties: {$ref: "#/components/schemas/Ties"}
+        collateral: {$ref: "#/components/schemas/Collateral"}
+        disclosure: {$ref: "#/components/schemas/Disclosure"}
     MerkleTree.Path:
       type: object
       required: [index, count, siblings]
@@ -1397,6 +1421,15 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+    Product:
+      type: object
+      required: [minutes]
+      properties:
+        quantity: {type: integer}
+        minutes: {type: integer}
+        deliveryStart: {type: string}
+        border: {type: string}
+        eic: {type: string}
     Proof:
       {type: string, pattern: '^[0-9a-f]{256}$'}
     ProvedBlind:
@@ -1456,6 +1489,7 @@ components:
         shard: {type: integer}
         lane: {$ref: "#/components/schemas/LaneId"}
         batch: {type: integer}
+        member: {type: integer}
         index: {type: integer}
     Reason:
       type: string
@@ -1481,7 +1515,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unsupported_terms]
     Replies.Auctions:
       type: object
       required: [auctions]
@@ -1681,7 +1715,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Standing:
       type: string
-      enum: [funded, bad_signature, unfunded, withdrawn, applied, void, revoked, suspended]
+      enum: [funded, bad_signature, unfunded, withdrawn, applied, void, revoked, suspended, incomplete, lot_withdrawn]
     Status:
       type: object
       required: [cluster, validator, shard, clockNs, ready, voting, leader, logHeight]
@@ -1717,6 +1751,9 @@ components:
         threshold: {type: integer}
         key: {$ref: "#/components/schemas/Element"}
         shareKeys: {type: array, items: {$ref: "#/components/schemas/Element"}}
+    Ties:
+      type: string
+      enum: [earliest, equal]
     Tip:
       type: object
       required: [lane, number, digest, stampNs]

@@ -41,7 +41,7 @@ final class Schemas {
         return switch (plain.getSimpleName()) {
             case "int", "Integer" -> "{type: integer}";
             case "long", "Long" -> "{type: integer, format: int64}";
-            case "boolean" -> "{type: boolean}";
+            case "boolean", "Boolean" -> "{type: boolean}";
             case "String" -> "{type: string}";
             case "byte[]" -> "{type: string, contentEncoding: base16}";
             default -> "{$ref: \"" + OpenApi.SCHEMAS + define(plain) + "\"}";

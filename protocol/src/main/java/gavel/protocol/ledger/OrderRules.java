@@ -4,6 +4,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
+import gavel.protocol.market.MarketRules;
 import gavel.wire.Digest;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -135,6 +136,11 @@ final class OrderRules {
             return Ruling.REPEATED;
         }
         RefusedException.unless(hasLines || auctions.linesAt() == 0, Refusal.RETIRED, name);
+        RefusedException.unless(
+                terms.listing().market().equals(MarketRules.DEFAULT)
+                        && !terms.listing().hasDivisibleLots(),
+                Refusal.UNSUPPORTED_TERMS,
+                name);
         // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
         RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
         RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);

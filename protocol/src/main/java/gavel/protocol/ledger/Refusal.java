@@ -34,7 +34,8 @@ public enum Refusal {
     INHERITED_NAME("an earlier cluster had an auction of this name; list it under another"),
     NOTHING_TO_REVOKE("this is the only key that the account has had; give the new key that replaces it"),
     NAMES_UNKNOWN(
-            "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'");
+            "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'"),
+    UNSUPPORTED_TERMS("this release cannot run an auction on these terms");
 
     private final String explanation;
 

@@ -2,6 +2,7 @@ package gavel.protocol.tally;
 
 import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
  * @param account empty if the key is not that of an account that may bid in this auction and shard
  * @param amount empty for a withdrawal, and for a bid that is badly signed, is barred or cannot be opened
  * @param replaces the entry below this one on its line. Before lines, it was the slot that a change named
+ * @param megawatts present on a divisible lot wherever the amount is
  */
 public record RevealedRow(
         String lot,
@@ -22,7 +24,23 @@ public record RevealedRow(
         Money deposit,
         Rank rank,
         Optional<Digest> replaces,
+        @Added Optional<Megawatts> megawatts,
         Status status) {
+
+    /** What a bid on a divisible lot asked for, and what it won. */
+    public record Megawatts(int quantity, int filled) {}
+
+    public RevealedRow(
+            String lot,
+            Digest slot,
+            String account,
+            Optional<Money> amount,
+            Money deposit,
+            Rank rank,
+            Optional<Digest> replaces,
+            Status status) {
+        this(lot, slot, account, amount, deposit, rank, replaces, Optional.empty(), status);
+    }
 
     /**
      * A lot's whole revealed set in rank order, or nothing unless the pages are exactly that lot's, from every shard.

@@ -17,10 +17,20 @@ public enum Standing {
     /** An entry under a key that was revoked while the auction was open. */
     REVOKED,
     /** An entry of an account that was suspended while the auction was open. */
-    SUSPENDED;
+    SUSPENDED,
+    /** A member of a set that the cut does not hold whole, with its commit. */
+    INCOMPLETE,
+    /** An entry on a lot that the exchange took out of the auction. */
+    LOT_WITHDRAWN;
 
-    /** Whether the entry is its account's word. Any other may be a forger's or a thief's, and gets no amount and no shares. */
+    /**
+     * Whether the entry is its account's word on something for sale. Any other may be a forger's, a thief's or half of a
+     * book, and gets no amount and no shares.
+     */
     public boolean counts() {
-        return this != BAD_SIGNATURE && this != REVOKED && this != SUSPENDED;
+        return switch (this) {
+            case FUNDED, UNFUNDED, WITHDRAWN, APPLIED, VOID -> true;
+            case BAD_SIGNATURE, REVOKED, SUSPENDED, INCOMPLETE, LOT_WITHDRAWN -> false;
+        };
     }
 }

@@ -15,7 +15,9 @@ public enum Status {
     WON,
     LOST,
     REVOKED,
-    SUSPENDED;
+    SUSPENDED,
+    INCOMPLETE,
+    LOT_WITHDRAWN;
 
     /** The status of a slot that is not its lot's winner. Only one that would be {@link #LOST} can win. */
     static Status unlessWon(Standing standing, long depositCents, long amountCents) {
@@ -27,6 +29,8 @@ public enum Status {
             case VOID -> VOID;
             case REVOKED -> REVOKED;
             case SUSPENDED -> SUSPENDED;
+            case INCOMPLETE -> INCOMPLETE;
+            case LOT_WITHDRAWN -> LOT_WITHDRAWN;
             case FUNDED -> {
                 if (amountCents == Amounts.UNOPENABLE) {
                     yield UNOPENABLE;
