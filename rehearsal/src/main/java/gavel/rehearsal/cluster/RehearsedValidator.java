@@ -98,7 +98,7 @@ public final class RehearsedValidator {
                 ClusterFile.read(config.cluster()),
                 self,
                 KeyFolder.open(config.keys()).signingKey(),
-                new HandicappedHost(real, () -> handicap));
+                new HandicappedHost(real, () -> handicap, ForcedSpacing.fromFlag()));
         liar = wrapped;
         adopt(handicap);
         return wrapped;
@@ -106,7 +106,7 @@ public final class RehearsedValidator {
 
     private static Host faultless(Seat seat, Host real) {
         return new Liar(
-                seat.cluster(), seat.site().self(), seat.identity(), new HandicappedHost(real, () -> Handicap.NONE));
+                seat.cluster(), seat.site().self(), seat.identity(), new HandicappedHost(real, () -> Handicap.NONE, ForcedSpacing.NONE));
     }
 
     private boolean hears(Peer from, Message message) {
