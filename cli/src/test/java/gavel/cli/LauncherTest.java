@@ -12,6 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LauncherTest {
+    private static final String PRINT_FLAGS =
+            "for flag; do case $flag in @*) cat \"${flag#@}\";; *) echo \"$flag\";; esac; done";
+
     @Test
     void aReleaseUnpackedOverAnotherIsRefused(@TempDir Path home) throws Exception {
         Folders.copy(Path.of("src/dist"), home);
@@ -31,6 +34,18 @@ class LauncherTest {
         assertThat(validatorFlags(home, release))
                 .filteredOn(given -> given.endsWith("IHOP=80") || given.contains("HeapOccupancy"))
                 .containsExactly(flag);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GAVEL_JAVA_OPTS, -Xmx1g, 1", "GAVEL_JAVA_OPTS, -XX:+UseG1GC, 0", "JAVA_TOOL_OPTIONS, -XX:+UseZGC, 0"})
+    void aCollectorInTheEnvironmentTakesThePlaceOfTheCommands(
+            String variable, String flag, int serial, @TempDir Path home) throws Exception {
+        ProcessBuilder launcher = launcher(home, 25, PRINT_FLAGS)
+                .command("bash", home.resolve("bin/gavel").toString(), "bid", "preview");
+        launcher.environment().put(variable, flag);
+        assertThat(launcher.start().inputReader().readAllLines())
+                .filteredOn("-XX:+UseSerialGC"::equals)
+                .hasSize(serial);
     }
 
     @Test
@@ -67,13 +82,7 @@ class LauncherTest {
 
     /** What the launcher gives to a Java of this release, with the options files read in. */
     private static List<String> validatorFlags(Path home, int release) throws Exception {
-        return launcher(
-                        home,
-                        release,
-                        "for flag; do case $flag in @*) cat \"${flag#@}\";; *) echo \"$flag\";; esac; done")
-                .start()
-                .inputReader()
-                .readAllLines();
+        return launcher(home, release, PRINT_FLAGS).start().inputReader().readAllLines();
     }
 
     /** The launcher, with a script in the place of Java. */

@@ -393,6 +393,20 @@ class BiddingTest extends OnScriptedCluster {
         assertThat(servers.heard).isEmpty();
     }
 
+    @Test
+    void aKeyThatIsNotPinnedIsNamedAsTheCause() {
+        List<Roster.Member> members = new ArrayList<>(servers.cluster.roster().members());
+        Roster.Member first = members.getFirst();
+        members.set(0, new Roster.Member(first.name(), first.identity(), Digest.ZERO, first.endpoints()));
+        try (Network other = new Network(with(members))) {
+            assertThat(other.client().reader().status(1, 0))
+                    .failsWithin(LATER)
+                    .withThrowableThat()
+                    .withMessageContaining("its TLS key is not the one in the cluster file");
+        }
+        assertThat(servers.heard).isEmpty();
+    }
+
     /** Validators after the first {@code live} accept a connection and say nothing. */
     private Cluster pausedAfter(int live, ServerSocket paused) {
         List<Roster.Member> members = new ArrayList<>(servers.cluster.roster().members());

@@ -1,6 +1,7 @@
 package gavel.cli.exchange;
 
 import gavel.cli.ClusterAction;
+import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
@@ -47,7 +48,8 @@ final class Ready extends ClusterAction {
             Optional<Long> clockAheadMs,
             Optional<Capacity> capacity) {}
 
-    private record Heard(Readiness said, Optional<ClockOffset> clock, Optional<Health> health) {}
+    private record Heard(
+            Readiness said, Optional<ClockOffset> clock, Optional<Health> health, Optional<String> whyUnreachable) {}
 
     /** How many validators are ready, and how many could open a full shard, each in the shard that has fewest. */
     record Shown(int ready, int needed, int entriesPerShard, int largeEnough, List<Readiness> processes) {}
@@ -73,6 +75,9 @@ final class Ready extends ClusterAction {
         heard.forEach(process -> stray(process, heard)
                 .ifPresent(how -> note("The clock of %s in shard %d is %s."
                         .formatted(process.said().name(), process.said().shard(), how))));
+        heard.forEach(process -> process.whyUnreachable()
+                .ifPresent(why -> note("%s in shard %d is unreachable: %s"
+                        .formatted(process.said().name(), process.said().shard(), why))));
         int ready = fewest(processes, process -> process.state().equals(READY));
         int largeEnough = fewest(
                 processes,
@@ -191,11 +196,15 @@ final class Ready extends ClusterAction {
                                 Optional.of(status.voting().size()),
                                 Optional.of(clock.aheadMs()),
                                 Optional.empty());
-                        return new Heard(said, Optional.of(clock), Optional.empty());
+                        return new Heard(said, Optional.of(clock), Optional.empty(), Optional.empty());
                     });
                 })
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                .exceptionally(_ -> new Heard(silent, Optional.empty(), Optional.empty()));
+                .exceptionally(error -> new Heard(
+                        silent,
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.ofNullable(Errors.explain(error).getMessage())));
     }
 
     private static String state(Cluster cluster, int validator, Status status) {
@@ -213,7 +222,8 @@ final class Ready extends ClusterAction {
         return new Heard(
                 said,
                 process.clock(),
-                said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard()))));
+                said.hears().flatMap(_ -> Probe.health(cluster, new Peer(said.validator(), said.shard()))),
+                process.whyUnreachable());
     }
 
     /** A status says only whether a process is voting. Its health says why not, what else it lacks, and how much it can take. */

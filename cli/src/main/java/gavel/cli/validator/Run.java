@@ -4,6 +4,7 @@ import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
+import gavel.node.watch.LogQueue;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,7 @@ final class Run extends Action {
     @Override
     protected Exit run() throws IOException {
         NodeConfig own = config.read();
+        LogQueue.install();
         Node node = Node.start(own);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
         node.serveMetrics(own);

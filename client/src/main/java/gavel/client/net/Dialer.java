@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -138,9 +139,18 @@ public final class Dialer implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            done.completeExceptionally(
-                    cause instanceof ClosedChannelException ? new IOException("it closed the connection") : cause);
+            done.completeExceptionally(explained(cause));
             var _ = context.close();
+        }
+
+        /** The TLS library hides why a certificate was refused under a general message of its own. */
+        private static Throwable explained(Throwable error) {
+            for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+                if (cause instanceof CertificateException) {
+                    return new SSLPeerUnverifiedException(cause.getMessage());
+                }
+            }
+            return error instanceof ClosedChannelException ? new IOException("it closed the connection") : error;
         }
 
         /** The handshake passes any member's key, and one member must not be counted as several. */

@@ -13,7 +13,6 @@ import java.util.List;
  * to a size that is wrong on either a small machine or a large one.
  */
 final class HeapReserve {
-    private static final long MOST_BYTES = 2_400L << 20;
 
     /** With its header, an array of this size fills whole regions of the collector. */
     private static final int PIECE_BYTES = (32 << 20) - 64;
@@ -21,13 +20,13 @@ final class HeapReserve {
     private HeapReserve() {}
 
     /** {@code between} runs after each piece, and may throw to stop. */
-    static void take(Runnable between) {
+    static void take(long wantedBytes, Runnable between) {
         HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         // The collector is neither to add room of its own on top of the pieces, nor to give theirs back.
         flags.setVMOption("MinHeapFreeRatio", "0");
         flags.setVMOption("MaxHeapFreeRatio", "100");
         Runtime jvm = Runtime.getRuntime();
-        long wantedBytes = Math.min(MOST_BYTES, jvm.maxMemory() / 10 * 9);
+
         // Held softly, so that a validator which needs the room meanwhile gets it, and does not run out of memory.
         List<SoftReference<byte[]>> pieces = new ArrayList<>();
         try {

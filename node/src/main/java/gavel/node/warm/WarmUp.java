@@ -62,11 +62,11 @@ public final class WarmUp implements AutoCloseable {
     /** {@code wrap} gives each practice validator the kind of host that the real one has, for which to compile. */
     public static WarmUp start(Monitor monitor, BiFunction<Seat, Host, Host> wrap) {
         WarmUp warmUp = new WarmUp(monitor, wrap);
-        if (Runtime.getRuntime().maxMemory() >= Warmth.LEAST_HEAP_BYTES && !Boolean.getBoolean("gavel.cold")) {
+        if (MemoryLimits.ofThisJvm().holdThePractice() && !Boolean.getBoolean("gavel.cold")) {
             monitor.warmth(Warmth.UNDER_WAY);
             warmUp.thread.start();
         } else {
-            LOG.warn("the warm-up is skipped, so the first rush will be slower");
+            LOG.warn("the warm-up is skipped, so the first rush will be slower. It needs {}", Warmth.NEEDS);
         }
         return warmUp;
     }
@@ -107,7 +107,7 @@ public final class WarmUp implements AutoCloseable {
             // What the practice left in the old generation would otherwise be collected during a real auction.
             giveWay();
             System.gc();
-            HeapReserve.take(this::giveWay);
+            HeapReserve.take(MemoryLimits.ofThisJvm().reserveBytes(), this::giveWay);
             // The reserve's pieces lie above the threshold for marking, which the first real bids would set off.
             System.gc();
             LOG.info(

@@ -10,10 +10,12 @@ import gavel.node.net.Unread;
 import gavel.node.store.DiskStore;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 
 /** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
@@ -81,10 +83,15 @@ public final class Monitor {
     }
 
     public void mount(Router router) {
-        router.get("/health").handler(request -> reply(request, true));
-        router.get("/health/live").handler(request -> reply(request, live()));
-        router.get("/health/ready").handler(request -> reply(request, ready()));
-        router.get("/health/warm").handler(request -> reply(request, warmth == Warmth.WARM));
+        mount(router, "/health", () -> true);
+        mount(router, "/health/live", this::live);
+        mount(router, "/health/ready", this::ready);
+        mount(router, "/health/warm", () -> warmth == Warmth.WARM);
+    }
+
+    /** Many load balancers and monitors ask with HEAD. */
+    private void mount(Router router, String path, BooleanSupplier isWell) {
+        router.get(path).method(HttpMethod.HEAD).handler(request -> reply(request, isWell.getAsBoolean()));
     }
 
     /** On the core's thread. */
@@ -105,7 +112,11 @@ public final class Monitor {
                 .setStatusCode(well ? 200 : 503)
                 .putHeader("content-type", "application/json")
                 .putHeader("cache-control", "no-store");
-        Unread.end(request, Buffer.buffer(Json.encode(health)));
+        if (request.request().method().equals(HttpMethod.HEAD)) {
+            Unread.end(request);
+        } else {
+            Unread.end(request, Buffer.buffer(Json.encode(health)));
+        }
     }
 
     private void look() {

@@ -79,6 +79,20 @@ class WatchingTest {
     }
 
     @Test
+    void theHealthPathsAnswerHeadAsTheyDoGet() {
+        for (HttpClient.Version version : List.of(HttpClient.Version.HTTP_1_1, HttpClient.Version.HTTP_2)) {
+            Map.of("/health", 200, "/health/live", 200, "/health/ready", 200, "/health/warm", 503)
+                    .forEach((path, status) -> {
+                        HttpResponse<String> reply = send(HttpRequest.newBuilder(PlainHttp.address(cluster, 1, path))
+                                .version(version)
+                                .HEAD());
+                        assertThat(reply.statusCode()).as(path).isEqualTo(status);
+                        assertThat(reply.body()).isEmpty();
+                    });
+        }
+    }
+
+    @Test
     void aValidatorThatSealedEarlyIsCountedByNobody() throws Exception {
         try (Network network = new Network(cluster)) {
             Listing listing = new Listing(

@@ -23,7 +23,7 @@ class HeapReserveTest {
         static void main() {
             Runtime jvm = Runtime.getRuntime();
             List<byte[]> held = new ArrayList<>();
-            HeapReserve.take(() -> {
+            HeapReserve.take(MemoryLimits.ofThisJvm().reserveBytes(), () -> {
                 if (held.isEmpty() && (jvm.totalMemory() - jvm.freeMemory()) >> 20 > HEAP_MB - NEEDED_MB + 50) {
                     while (held.size() < (NEEDED_MB << 20) / BLOCK_BYTES) {
                         held.add(new byte[BLOCK_BYTES]);

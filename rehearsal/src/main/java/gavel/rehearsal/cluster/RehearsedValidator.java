@@ -106,7 +106,10 @@ public final class RehearsedValidator {
 
     private static Host faultless(Seat seat, Host real) {
         return new Liar(
-                seat.cluster(), seat.site().self(), seat.identity(), new HandicappedHost(real, () -> Handicap.NONE, ForcedSpacing.NONE));
+                seat.cluster(),
+                seat.site().self(),
+                seat.identity(),
+                new HandicappedHost(real, () -> Handicap.NONE, ForcedSpacing.NONE));
     }
 
     private boolean hears(Peer from, Message message) {
