@@ -96,6 +96,41 @@ test("a change that is given just after a postponement is the last word in the n
   await cancel("late");
 });
 
+test("a withdrawal from a cancelled listing is unconfirmed, and a desk with no page takes it to the next", async () => {
+  const first = await market.list("fog", "+1h", LOTS);
+  await send("hydro", first, "north,2010", "south,2020");
+  const desk = await market.openAt(first, address);
+  await change(desk, "south");
+  await cancel("fog");
+  await press(desk, "Withdraw");
+  await see(desk, /No receipt yet: 1.*another machine may place the bid again/s);
+  await desk.close();
+  await assert.rejects(market.bid("hydro", first, "replace", "north", "1210"), /Not confirmed/);
+  const second = await market.list("fog", "+2h", LOTS);
+  const other = market.bareKey("hydro");
+  // It exits with 1 if the desk overrides one of its copies before it has ended.
+  await market.bid(other, second, "again").catch((error) => assert.match(String(error), /later instruction/));
+  const deadline = AbortSignal.timeout(PROMPTLY.timeout);
+  while ((await market.standing(other, second)).join() !== "north 1210.00") {
+    deadline.throwIfAborted();
+  }
+  await cancel("fog");
+});
+
+test("after postponements the client finds the line that the command gave a further bid", async () => {
+  await market.list("further", "+1h", LOTS.slice(0, 1));
+  await postpone("further", 2);
+  const third = await postpone("further", 3, LOTS.toReversed());
+  await market.bid("hydro", third, "place", "east", "700", "--further", "--reference", "x");
+  const sealer = market.sealer(third, "hydro", await market.client.clock());
+  const words = { lot: 1, amountCents: 70_000n, reference: "x" };
+  const line = await market.client.furtherLine(sealer, words);
+  assert.equal((await market.client.place(sealer.withdrawal({ ...words, line }))).type, "acknowledged");
+  assert.deepEqual(await market.standing("hydro", third), []);
+  await assert.rejects(market.client.furtherLine(sealer, { ...words, lot: 4 }), /no lot at position 4/);
+  await cancel("further");
+});
+
 test("if the new deposits exceed the funds, the trader chooses which bids to place again", async () => {
   await market.enrol(["thrifty"], "15000");
   await send("thrifty", await market.list("dearer", "+1h", LOTS), "north,1400", "south,1500", "east,1600");

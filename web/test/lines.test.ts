@@ -69,7 +69,8 @@ test("revisions and further lines are Java's", () => {
     assert.equal(gavel.revisionAt(Number(BigInt(timeNs) / 1_000_000n)), revision);
   }
   for (const { lot, amount, reference, twin, line } of vectors.furtherLines) {
-    assert.equal(sealerWith().furtherLine({ lot, amountCents: cents(amount), reference }, twin), line);
+    const sealer = sealerWith();
+    assert.equal(sealer.furtherLineFrom(sealer.auction, { lot, amountCents: cents(amount), reference }, twin), line);
   }
 });
 

@@ -1,13 +1,13 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
-import { type Hex, Invalid } from "./codec.ts";
+import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
-import { type Entry, type Header, headerOf } from "./entry.ts";
-import { type LineValue, lineValues } from "./lines.ts";
+import { type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
 import { Rota } from "./rota.ts";
-import type { Sealer } from "./sealer.ts";
+import type { Draft, Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
 import { compareRanks, type RevealedRow } from "./verify.ts";
@@ -28,6 +28,8 @@ export interface OwnLine extends LineValue<OwnEntry> {
   state: "stands" | "unfunded" | "withdrawn" | "unconfirmed";
 }
 
+type ListedLots = { id: Hex; lots: string[] };
+
 function stateOf({ top, unfunded }: LineValue<OwnEntry>): OwnLine["state"] {
   if (!top.rank) {
     return "unconfirmed";
@@ -47,6 +49,8 @@ export class Client {
   private readonly queued = new Map<string, Parcel[]>();
   /** The auction that was last read. */
   private latest: AuctionInfo | undefined;
+  /** The lineage that was last read. One never changes. */
+  private lineage: ListedLots[] = [];
 
   constructor(
     private readonly cluster: Cluster,
@@ -104,6 +108,37 @@ export class Client {
     });
     own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
     return lineValues(own, fundsCents).map((value) => ({ ...value, state: stateOf(value) }));
+  }
+
+  /**
+   * The line that the command line gives a further bid with these words, so that a bid placed by both stands once. It
+   * stays the same through postponements, so it comes from the first listing that had the lot.
+   *
+   * @param twin how many bids with the same words come before it
+   */
+  async furtherLine(sealer: Sealer, words: Omit<Draft, "depositCents">, twin = 0): Promise<Line> {
+    const listings = await this.lotsOfLineage(sealer.auction);
+    const name = listings.at(-1)?.lots[words.lot] ?? "";
+    const first = listings.find(({ lots }) => lots.includes(name));
+    check(first !== undefined, `the auction has no lot at position ${words.lot}`);
+    return sealer.furtherLineFrom(first.id, { ...words, lot: first.lots.indexOf(name) }, twin);
+  }
+
+  private async lotsOfLineage(auction: Hex): Promise<ListedLots[]> {
+    if (this.lineage.at(-1)?.id !== auction) {
+      const agreed = this.agreement();
+      const ids = await this.first(async (validator) => {
+        const claimed = lineage(await validator.auctions(), auction);
+        return claimed.length > 0 && agreed(claimed.join()) ? claimed : undefined;
+      });
+      if (ids === undefined) {
+        throw new Error(`no ${this.cluster.overlap} validators agree on the listings before ${auction}`);
+      }
+      this.lineage = await Promise.all(
+        ids.map(async (id) => ({ id, lots: (await this.listing(id)).lots.map(({ name }) => name) })),
+      );
+    }
+    return this.lineage;
   }
 
   /** The ranks of those entries for which one of 2q - n validators gives a receipt. */

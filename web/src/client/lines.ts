@@ -1,6 +1,7 @@
 /** What the tally would make of one account's entries in one auction, if these were all of them. */
 import type { Hex } from "./codec.ts";
 import { type Header, lineDigits } from "./entry.ts";
+import type { AuctionInfo } from "./records.ts";
 
 /** What the rules look at. `amountCents` is missing in a withdrawal, and where the key cannot read it. */
 export type Word = Pick<Header, "lot" | "line" | "revision" | "withdrawal" | "depositCents"> & {
@@ -20,6 +21,14 @@ export interface LineValue<W extends Word> {
 }
 
 export const lineId = ({ lot, line }: Pick<Header, "lot" | "line">) => `${lot}/${lineDigits(line)}`;
+
+/** The listings that share this one's lines, oldest first: the cancelled ones whose place it took, and itself. */
+export function lineage(all: AuctionInfo[], auction: Hex): Hex[] {
+  const upTo = all.slice(0, all.findIndex(({ id }) => id === auction) + 1);
+  const namesakes = upTo.filter(({ name }) => name === upTo.at(-1)?.name);
+  const held = namesakes.findLastIndex(({ id, stage }) => id !== auction && stage !== "cancelled");
+  return namesakes.slice(held + 1).map(({ id }) => id);
+}
 
 /** Negative if `a` overrides `b`: the highest revision does, then a withdrawal, and then the lowest slot. */
 const topFirst = (a: Word, b: Word) =>

@@ -135,15 +135,10 @@ export class Sealer {
     return reference ? this.secret("reference-mark", int.encode(lot), text.encode(reference)).slice(0, 16) : NO_MARK;
   }
 
-  /**
-   * The line that the command line gives a further bid with these words, so that a bid placed by both stands once.
-   * After a postponement, ask the sealer of the first listing that had the lot, with its position there.
-   *
-   * @param twin how many bids with the same words come before it
-   */
-  furtherLine({ lot, amountCents, reference = "" }: Omit<Draft, "depositCents">, twin = 0): Line {
+  /** What `Client.furtherLine` gives if `first` is the first listing that had the lot, and `lot` its position there. */
+  furtherLineFrom(first: Hex, { lot, amountCents, reference = "" }: Omit<Draft, "depositCents">, twin: number): Line {
     const words = [int.encode(lot), money.encode(amountCents), text.encode(reference), int.encode(twin)];
-    return this.secret("further-line", ...words).slice(0, 32);
+    return hash("further-line", this.#seed, first, ...words).slice(0, 32);
   }
 
   /** A signed question about the account's entries. */

@@ -85,7 +85,7 @@ export interface Form {
 }
 
 export interface Slip {
-  kind: "range" | "deposit" | "further" | "unread" | "old_key";
+  kind: "range" | "deposit" | "further" | "unread";
   id: string;
   message: string;
 }

@@ -30,7 +30,6 @@ const SLIPS: Record<Slip["kind"], { note: string; consent: string }> = {
   deposit: { note: "Deposit shows the amount", consent: "I mean it: send these deposits" },
   further: { note: "A further bid", consent: "I want both to stand" },
   unread: { note: "Not checked", consent: "I mean it: send without that check" },
-  old_key: { note: "Under an old key", consent: "I mean it: these bids are mine" },
 };
 
 const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) => cents(each ?? "0"))));

@@ -99,8 +99,9 @@ export function Report({ auction, sent: { form, progress, answer }, statement, o
   const [text, tone] = words(form, outcome, auction);
   const isHere = outcome.auction.id === auction.id;
   const has = (wanted: Verdict) => outcome.rows.some(({ verdict }) => verdict === wanted);
-  // A cancellation voids every receipt and ends every doubt.
-  if (isHere && auction.stage === "cancelled" && tone !== "bad" && !has("waiting")) {
+  // A cancellation voids every receipt and ends every doubt, but that of a change which is kept for the next listing.
+  const isKept = has("waiting") || (has("unconfirmed") && (form.kind === "replace" || form.kind === "withdraw"));
+  if (isHere && auction.stage === "cancelled" && tone !== "bad" && !isKept) {
     return null;
   }
   if (

@@ -68,8 +68,8 @@ final class Intent {
         }
     }
 
-    /** A revocation leaves a clean slate. */
-    void revoke() {
+    /** A new key leaves a clean slate. */
+    void startAfresh() {
         confirm(NOTHING);
         wasPlaced = false;
     }

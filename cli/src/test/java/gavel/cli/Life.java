@@ -49,7 +49,10 @@ final class Life {
     private final Path safe;
 
     private boolean cancelled;
+
+    /** Whether the next listing will take another key than this one. */
     private boolean keyChanged;
+
     private int euros = 10;
 
     Life(Venue venue, long seed) throws IOException {
@@ -124,7 +127,7 @@ final class Life {
             expect(!clearSky, "Nothing was wrong");
             bid.give(meant);
             bid.reference = places ? "" : bid.reference;
-        } else if (clearSky && bid.mayStand().size() == 1 && !ran.err().contains("--allow old-key")) {
+        } else if (clearSky && bid.mayStand().size() == 1) {
             expect(places ? !clear : clear, "Only a bid beside another, or a change to none, may be refused");
         }
         checkList(pick(machines), bid);
@@ -143,8 +146,7 @@ final class Life {
         Path file = venue.file(pair.stream()
                 .map(bid -> String.join(",", bid.lot, bid.placed, bid.reference))
                 .collect(Collectors.joining("\n", "lot,amount,reference\n", "\n")));
-        // A further bid's line comes from the key, so after a planned change only a read finds the row that it repeats.
-        boolean unread = !keyChanged && (faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE));
+        boolean unread = faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE);
         Ran ran = run(folder, faults, "send " + file + (unread ? " --allow unread" : ""), pair.getFirst());
         for (Intent bid : pair) {
             if ((!bid.wasPlaced || (unread && !ran.out().contains("2 had been given"))) && mayHaveStored(ran)) {
@@ -190,11 +192,15 @@ final class Life {
         player.tell("the auction is listed again");
         player.postpone(Player.LOTS);
         cancelled = false;
+        if (keyChanged) {
+            bids.stream().filter(bid -> bid != aside).forEach(Intent::startAfresh);
+            keyChanged = false;
+        }
     }
 
     private void again(Path folder) {
         if (!cancelled) {
-            Ran ran = player.run(folder, "bid again --allow old-key");
+            Ran ran = player.run(folder, "bid again");
             expect(
                     ran.exit() == Exit.OK.code()
                             || LEFT_TO_THE_TRADER.matcher(ran.err()).find(),
@@ -227,7 +233,8 @@ final class Life {
         String key = newKey();
         player.tell("the exchange revokes the key");
         venue.ok("exchange", "change-key", player.name, key, "--revoke");
-        bids.stream().filter(this::isOpen).forEach(Intent::revoke);
+        bids.stream().filter(this::isOpen).forEach(Intent::startAfresh);
+        keyChanged = cancelled;
     }
 
     private String newKey() {

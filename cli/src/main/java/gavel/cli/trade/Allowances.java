@@ -18,7 +18,7 @@ final class Allowances {
             paramLabel = "SLIP",
             split = ",",
             converter = ByName.class,
-            description = "Send in spite of a slip. The error names it: range, deposit, further, unread or old-key.")
+            description = "Send in spite of a slip. The error names it: range, deposit, further or unread.")
     private List<Slip.Kind> allowed = List.of();
 
     @Option(names = "--force", description = "Short for --allow range,deposit.")
@@ -47,7 +47,7 @@ final class Allowances {
     }
 
     private static String name(Slip.Kind kind) {
-        return kind.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return kind.name().toLowerCase(Locale.ROOT);
     }
 
     static final class ByName implements ITypeConverter<Slip.Kind> {

@@ -65,6 +65,10 @@ abstract class Changing extends Sending {
 
     @Override
     final void report(Client client, Outcome outcome) {
+        outcome.rows().stream()
+                .flatMap(row -> row.step().whyLeftOut().stream())
+                .limit(MOST_SHOWN)
+                .forEach(why -> remark("Left out: " + why));
         if (file != null) {
             reportMany(outcome);
         } else if (outcome.bids().isEmpty()) {

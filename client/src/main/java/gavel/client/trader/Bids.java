@@ -6,11 +6,13 @@ import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid.State;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.ledger.Stage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /**
  * One account's bids in one auction, from whichever machine, with those that wait in its cancelled listings. Every entry is
@@ -118,21 +120,25 @@ public final class Bids {
 
     /** Whether {@link #resend} has anything to do. It asks nothing. */
     public boolean hasUnfinished() {
-        return auction.look(view -> !view.auction().hasEnded()
-                && view.listings().stream()
-                        .flatMap(words -> words.unproven().stream())
-                        .anyMatch(word -> view.line(word.id).awaits(word)));
+        return auction.present().equals(auction)
+                && auction.info().stage() != Stage.SETTLED
+                && hasOwn((line, word) -> line.awaits(word) || line.hasUnsharedChange());
     }
 
     /**
      * Sends this folder's last words that have no receipt, but not those on their way already. It makes no new revision, so
-     * it overrides nothing said since. Once bidding has closed, it only asks.
+     * it overrides nothing said since. Once bidding has closed, it only asks. A cancelled listing's changes go to the next.
      */
     public void resend(Progress progress) {
-        if (hasUnfinished() && auction.info().stage() == Stage.OPEN) {
-            new Command(trader, Consent.NONE, progress, Futures.PATIENCE).finish(auction);
-        } else if (hasUnfinished()) {
-            var _ = statement(progress);
+        if (!hasUnfinished()) {
+            return;
+        }
+        switch (auction.info().stage()) {
+            case OPEN -> finish(progress);
+            case CANCELLED -> followPostponement(progress);
+            default -> {
+                var _ = statement(progress);
+            }
         }
     }
 
@@ -157,6 +163,31 @@ public final class Bids {
     /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
     public void getReady() {
         var _ = auction.survey.start().thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
+    }
+
+    /** A waiting bid's replacement is due once another machine has placed the old amount, which only a read shows. */
+    private void finish(Progress progress) {
+        if (!hasOwn(LineView::awaits)) {
+            var _ = read(progress);
+        }
+        if (hasOwn(LineView::awaits)) {
+            new Command(trader, Consent.NONE, progress, Futures.PATIENCE).finish(auction);
+        }
+    }
+
+    private void followPostponement(Progress progress) {
+        AuctionInfo latest =
+                Futures.await(trader.client.reader().auction(auction.info().name()));
+        if (!latest.id().equals(auction.id) && trader.auctions().contains(latest)) {
+            trader.bids(latest).resend(progress);
+        }
+    }
+
+    /** Whether one of this folder's words that have no receipt is such, on its line. */
+    private boolean hasOwn(BiPredicate<LineView, Word> such) {
+        return auction.look(view -> view.listings().stream()
+                .flatMap(words -> words.unproven().stream())
+                .anyMatch(word -> word.isOwn() && such.test(view.line(word.id), word)));
     }
 
     /** A row needs no key, so it is asked for even if the entries could not be. */

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Finishes lines' last words. One that counts is sent again, and any other is copied into the present listing. */
 final class Carrying {
@@ -32,14 +34,16 @@ final class Carrying {
     }
 
     void again(List<BidName> without) {
-        Set<LineId> leftOut = new HashSet<>();
+        Set<LineView> leftOut = new HashSet<>();
         Finder finder = new Finder(view);
         for (BidName name : without) {
             List<LineView> lines = finder.find(name, Set.of()).lines();
-            if (lines.isEmpty()) {
+            List<LineView> voided = finder.voided(name);
+            if (lines.isEmpty() && voided.isEmpty()) {
                 planner.mistake(name.row(), name.mistake(finder.unknown(name)));
             }
-            lines.forEach(line -> leftOut.add(line.id()));
+            leftOut.addAll(lines);
+            leftOut.addAll(voided);
         }
         planner.setting
                 .unreadEarlier()
@@ -48,57 +52,53 @@ final class Carrying {
                 .ifPresent(why -> planner.mistake(Optional.empty(), "no bid is known to wait, but " + why));
         view.lines()
                 .filter(line -> !line.all().stream().allMatch(view::counts))
-                .forEach(line -> line.last().ifPresent(last -> again(line, last, leftOut)));
+                .forEach(line -> line.top().ifPresent(last -> again(line, last, leftOut)));
         view.voidLines()
                 .filter(line -> line.isLive() && view.on(line.id().lot()).isEmpty())
+                .filter(line -> !leftOut.contains(line))
                 .forEach(this::leaveOut);
     }
 
-    /** A replacement was checked when it was given, so only an obstacle stops it. */
-    void unfinished() {
-        for (Words listing : view.listings()) {
-            for (Word word : listing.unproven()) {
-                LineView line = view.line(word.id);
-                if (line.awaits(word)
-                        && check(line, word, UnaryOperator.identity())
-                                .obstacle()
-                                .isEmpty()) {
-                    finish(line, word);
-                }
-            }
+    /**
+     * Finishes those of the folder's own last words that are {@code due}. A replacement was checked when it was given, so
+     * only an obstacle stops it.
+     */
+    void unfinished(List<Words> listings, Predicate<Word> due) {
+        listings.stream()
+                .flatMap(listing -> listing.unproven().stream())
+                .filter(word -> word.isOwn() && view.line(word.id).awaits(word) && due.test(word))
+                .filter(word -> check(word, UnaryOperator.identity()).obstacle().isEmpty())
+                .forEach(word -> finish(view.line(word.id), word));
+    }
+
+    /**
+     * Changes that no cancelled listing took go with any request, unless that has a step for the same line. One that needs
+     * more funds does not, since it could stop the request.
+     */
+    void takeAlong(List<Step> steps) {
+        List<Words> cancelled = view.listings().subList(0, view.listings().size() - 1);
+        if (!cancelled.isEmpty()) {
+            Set<LineId> planned = steps.stream().map(Verdicts::line).collect(Collectors.toSet());
+            unfinished(
+                    cancelled,
+                    word -> !planned.contains(word.id)
+                            && deposit(word).cents() <= view.present().heldCents(word.id));
         }
     }
 
     /** @param where puts the row in front of a problem */
-    Check check(LineView line, Word word, UnaryOperator<String> where) {
-        String lot = line.id().lot();
-        if (view.counts(word)) {
+    Check check(Word word, UnaryOperator<String> where) {
+        String lot = word.id.lot();
+        if (view.counts(word) || word.isWithdrawal()) {
             return new Check(Optional.empty(), List.of());
+        } else if (word.amount.isEmpty()) {
+            return new Check(Optional.of("only the folder that sealed it can read its amount"), List.of());
         }
+        Money amount = word.amount.get();
         List<Slip> slips = new ArrayList<>();
-        if (line.suspect().equals(Optional.of(word))) {
-            slips.add(oldKey(word, where));
-        }
-        Optional<String> obstacle = planner.unlisted(lot);
-        if (!word.isWithdrawal() && word.amount.isEmpty()) {
-            obstacle = obstacle.or(() -> Optional.of("only the folder that sealed it can read its amount"));
-        }
-        if (word.amount.isPresent()) {
-            Money amount = word.amount.get();
-            planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
-            obstacle = obstacle.or(() -> Planner.uncovered(amount, Optional.of(planner.depositAfter(word))));
-            planner.outOfRange(lot, amount, where).ifPresent(slips::add);
-        }
-        return new Check(obstacle, slips);
-    }
-
-    static Slip oldKey(Word word, UnaryOperator<String> where) {
-        return Planner.slip(
-                Slip.Kind.OLD_KEY,
-                word.slot.toString(),
-                where.apply(
-                        "the last word, a %s, has a key that has been replaced and is not from this folder, so it may be a thief's"
-                                .formatted(word.isWithdrawal() ? "withdrawal" : "bid")));
+        planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
+        planner.outOfRange(lot, amount, where).ifPresent(slips::add);
+        return new Check(Planner.uncovered(amount, Optional.of(planner.depositAfter(word))), slips);
     }
 
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
@@ -107,17 +107,10 @@ final class Carrying {
             planner.send(word);
             return;
         }
-        Revision revision = Revision.copyOf(word.precedence.revision());
-        if (view.hasOldKey(word)) {
-            // A thief may have dated the line so far ahead that the trader could never change it.
-            revision = new Revision(Math.min(
-                    revision.value(), planner.setting.timing().revision().value()));
-            revision = line.suspect().equals(Optional.of(word)) ? planner.above(line, revision) : revision;
-        }
         planner.copy(new Draft(
                 line.id(),
-                revision,
-                planner.markAfter(word),
+                Revision.copyOf(word.precedence.revision()),
+                word.mark,
                 word.amount,
                 deposit(word),
                 view.reference(word),
@@ -130,11 +123,11 @@ final class Carrying {
     }
 
     /**
-     * Whether another machine has bid on the lot since a postponement, and may not have known of this waiting bid: that
-     * has no receipt, or a key which the machine may lack. The two may then be one bid on two lines.
+     * Whether another machine has bid on the lot since a postponement, and may not have known of this waiting bid, which
+     * has no receipt. The two may then be one bid on two lines.
      */
     private boolean mayDouble(LineView line, Word last) {
-        boolean known = !view.hasOldKey(last) && line.all().stream().anyMatch(word -> word.isProven() || !word.isOwn());
+        boolean known = line.all().stream().anyMatch(Word::isShared);
         return !known
                 && last.amount.isPresent()
                 && newestElsewhere.computeIfAbsent(line.id().lot(), this::newestElsewhere) < view.age(last);
@@ -160,11 +153,14 @@ final class Carrying {
     private void leaveOut(LineView line) {
         OwnBid bid = line.bid().orElseThrow();
         Step step = Planner.step(Action.CARRY, line, bid.reference(), bid.amount(), bid.deposit(), List.of());
-        planner.add(step.leftOut(Optional.of(LineView.VOID + ": place it anew, or withdraw from its lot")));
+        planner.add(step.leftOut(planner.unlisted(bid.lot())
+                .or(() -> line.top()
+                        .flatMap(view::whyVoid)
+                        .map(why -> why + ": place it anew, or withdraw from its lot"))));
     }
 
-    private void again(LineView line, Word last, Set<LineId> leftOut) {
-        Check check = check(line, last, UnaryOperator.identity());
+    private void again(LineView line, Word last, Set<LineView> leftOut) {
+        Check check = check(last, UnaryOperator.identity());
         List<Slip> slips = new ArrayList<>(check.slips());
         if (mayDouble(line, last)) {
             slips.add(Planner.slip(
@@ -177,7 +173,7 @@ final class Carrying {
                         .filter(slip -> !planner.consent.covers(slip))
                         .map(Slip::message)
                         .findFirst());
-        boolean unwanted = leftOut.contains(line.id()) && !view.counts(last) && !last.isWithdrawal();
+        boolean unwanted = leftOut.contains(line) && !view.counts(last) && !last.isWithdrawal();
         if (why.isEmpty() && !unwanted) {
             finish(line, last);
         }

@@ -78,15 +78,14 @@ final class Changing {
             return known ? withdrawn(name) : mistake(name, finder.unknown(name));
         }
         return only(name, found.lines()).flatMap(line -> {
-            Word old = line.last().orElseThrow();
+            Word old = line.top().orElseThrow();
             if (old.isWithdrawal()) {
                 return withdrawn(name);
             }
             String lot = line.id().lot();
             Money kept = new Carrying(planner).deposit(old);
             Money deposit = row.deposit().orElse(kept);
-            Optional<String> problem =
-                    planner.unlisted(lot).or(() -> Planner.uncovered(row.amount(), Optional.of(deposit)));
+            Optional<String> problem = Planner.uncovered(row.amount(), Optional.of(deposit));
             if (problem.isPresent()) {
                 return mistake(name, problem.get());
             }
@@ -105,7 +104,7 @@ final class Changing {
                     .toList();
             String reference = reference(name, old);
             Optional<Money> amount = Optional.of(row.amount());
-            planner.say(line, amount, deposit, planner.markAfter(old), reference);
+            planner.say(line, amount, deposit, old.mark, reference);
             Action action = sameAmount && deposit.equals(kept) ? Action.KEEP : Action.REPLACE;
             return Optional.of(Planner.step(action, line, reference, amount, deposit, slips));
         });
@@ -139,7 +138,22 @@ final class Changing {
         if (found.lines().isEmpty() && !found.former().isEmpty()) {
             return Optional.of(passOver(name, found.former().getFirst()));
         }
-        return mistake(name, finder.find(name, Set.of()).lines().isEmpty() ? finder.unknown(name) : NAMED_TWICE);
+        if (!finder.find(name, Set.of()).lines().isEmpty()) {
+            return mistake(name, NAMED_TWICE);
+        }
+        return finder.voided(name).stream()
+                .findFirst()
+                .map(voided -> leaveOut(name, voided))
+                .or(() -> mistake(name, finder.unknown(name)));
+    }
+
+    /** A void bid has nothing to withdraw, which must not hold up a file's other rows. */
+    private Step leaveOut(BidName name, LineView voided) {
+        return Planner.step(Action.WITHDRAW, voided, name.reference(), Optional.empty(), Money.ZERO, List.of())
+                .leftOut(voided.top()
+                        .flatMap(view::whyVoid)
+                        .map(why -> "the bid on %s is void, since %s. It counts only if you place it anew"
+                                .formatted(voided.id().lot(), why)));
     }
 
     /** A first bid may be on its way from another machine, and no read shows it yet. */
@@ -150,9 +164,9 @@ final class Changing {
     }
 
     private Step withdraw(BidName name, LineView line) {
-        Optional<Word> old = line.last();
+        Optional<Word> old = line.top();
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
-        long mark = old.map(planner::markAfter)
+        long mark = old.map(word -> word.mark)
                 .orElseGet(() -> planner.mark(line.id().lot(), reference));
         planner.say(line, Optional.empty(), Money.ZERO, mark, reference);
         return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());

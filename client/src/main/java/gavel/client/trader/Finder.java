@@ -58,12 +58,23 @@ final class Finder {
         return new Found(live.isEmpty() ? List.copyOf(lines) : live, List.copyOf(former));
     }
 
+    /** The void bids that fit the name. */
+    List<LineView> voided(BidName name) {
+        return fitting(name).stream()
+                .filter(view::isVoid)
+                .map(view::voidLine)
+                .distinct()
+                .toList();
+    }
+
     /** The mistake for a name that finds nothing. */
     String unknown(BidName name) {
         return "no bid has " + name.describe()
-                + (view.hasVoided()
-                        ? ". Those from before the revocation or suspension are void: place them anew"
-                        : "");
+                + fitting(name).stream()
+                        .flatMap(word -> view.whyVoid(word).stream())
+                        .findFirst()
+                        .map(why -> ". An earlier one is void, since " + why + ": place it anew")
+                        .orElse("");
     }
 
     /** The entries whose slots begin so, on any lot if that is empty. */
@@ -103,7 +114,7 @@ final class Finder {
                     .toList());
         }
         if (!name.line().isEmpty() && !lot.isEmpty()) {
-            parts.add(view.line(new LineId(lot, Line.parse(name.line()))).all());
+            parts.add(view.wordsOn(new LineId(lot, Line.parse(name.line()))));
         }
         if (!name.reference().isEmpty() && parts.isEmpty()) {
             parts.add(withReference(lot, name.reference()));
@@ -134,6 +145,6 @@ final class Finder {
     }
 
     private Stream<Word> on(String lot) {
-        return view.on(lot).stream().flatMap(line -> line.all().stream());
+        return Stream.concat(view.on(lot).stream(), view.voidOn(lot).stream()).flatMap(line -> line.all().stream());
     }
 }

@@ -5,6 +5,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.Status;
 import java.util.Collections;
 import java.util.List;
@@ -13,38 +14,28 @@ import java.util.stream.Stream;
 
 /** One line in a {@link View}: what has been said on it, and what of that stands. */
 final class LineView {
-    static final String VOID = "its key was revoked, or the account was suspended";
+    static final String UNSHARED =
+            "no validator is known to hold its last change, so another machine may place the bid again as it was";
     static final String UNTIMED =
             "it was given while no quorum answered, so an earlier instruction may yet override it: give it again";
 
     private final View view;
     private final LineId id;
-    private final List<Word> all;
 
-    /** Those that are the trader's own for sure, highest first. */
+    /** Highest first. */
     private final List<Word> words;
 
     private final Optional<Word> firm;
-    private final Optional<Word> suspect;
 
     LineView(View view, LineId id, List<Word> unsorted) {
         this.view = view;
         this.id = id;
-        boolean hasPresentKey = !unsorted.stream().allMatch(view::hasOldKey);
-        this.all = unsorted.size() < 2
+        this.words = unsorted.size() < 2
                 ? unsorted
-                : unsorted.stream()
-                        .filter(word -> !hasPresentKey || !view.isSpent(word))
-                        .sorted(view.order().reversed())
-                        .toList();
-        this.words = all.stream()
-                .filter(word -> word.isOwn() || !view.hasOldKey(word))
-                .toList();
+                : unsorted.stream().sorted(view.order().reversed()).toList();
         this.firm = words.stream()
                 .filter(word -> view.counts(word) && word.isProven())
                 .findFirst();
-        // What is said under the present key ends the matter, whatever revision a thief chose.
-        this.suspect = all.stream().findFirst().filter(word -> !words.contains(word) && !hasPresentKey);
     }
 
     LineId id() {
@@ -53,22 +44,12 @@ final class LineView {
 
     /** Every word, highest first. */
     List<Word> all() {
-        return all;
+        return words;
     }
 
     /** The last word, whether or not it counts. */
     Optional<Word> top() {
         return words.stream().findFirst();
-    }
-
-    /** A word above the {@link #top} that may be a thief's: it has a key that was replaced, and another folder sealed it. */
-    Optional<Word> suspect() {
-        return suspect;
-    }
-
-    /** What a name finds, and what a change or a copy goes on from. A suspect word differs only in that a copy needs consent. */
-    Optional<Word> last() {
-        return suspect.or(this::top);
     }
 
     /** The highest word that is known to count. */
@@ -93,10 +74,19 @@ final class LineView {
 
     /** Whether there is a bid to change: one that may stand, or that may be placed again. */
     boolean isLive() {
-        return isWanted()
-                || possibleBid().isPresent()
-                || (isUntimed() && shown().isPresent())
-                || suspect.filter(word -> !word.isWithdrawal()).isPresent();
+        return isWanted() || possibleBid().isPresent() || (isUntimed() && shown().isPresent()) || hasUnsharedChange();
+    }
+
+    /** Whether a bid of a cancelled listing has a change that other machines may not see when they place it again. */
+    boolean hasUnsharedChange() {
+        return (view.isOpen() || view.auction().stage() == Stage.CANCELLED)
+                && top().filter(top -> !top.isShared() && !top.wasRefusedForItself() && !view.isVoid(top))
+                        .isPresent()
+                && words.stream()
+                        .filter(Word::isShared)
+                        .findFirst()
+                        .filter(word -> !word.isWithdrawal() && !view.counts(word))
+                        .isPresent();
     }
 
     /** Whether its last word has to be given again, since it had no time. */
@@ -113,12 +103,11 @@ final class LineView {
 
     /** The words about the line's present bid. A withdrawn line may have been taken by a new one. */
     List<Word> ofPresentBid() {
-        List<Word> said = suspect.isPresent() ? all : words;
         int end = 1;
-        while (end < said.size() && continues(said.get(end - 1), said.get(end))) {
+        while (end < words.size() && continues(words.get(end - 1), words.get(end))) {
             end++;
         }
-        return said.subList(0, Math.min(end, said.size()));
+        return words.subList(0, Math.min(end, words.size()));
     }
 
     /** The entry that shows the line in a list. It is empty if the line has had only withdrawals. */
@@ -131,9 +120,7 @@ final class LineView {
                 .findFirst()
                 .or(() -> firm.filter(word -> !word.isWithdrawal()))
                 .or(this::possibleBid)
-                .or(() -> Stream.concat(words.stream(), all.stream())
-                        .filter(word -> !word.isWithdrawal())
-                        .findFirst());
+                .or(() -> words.stream().filter(word -> !word.isWithdrawal()).findFirst());
     }
 
     Optional<OwnBid> bid() {
@@ -145,14 +132,12 @@ final class LineView {
      * for the trader to place it again, unless it overrides one that may stand.
      */
     boolean awaits(Word word) {
-        if (!word.isOwn() || word.isProven() || !top().equals(Optional.of(word)) || suspect.isPresent()) {
+        if (!word.isOwn() || word.isProven() || !top().equals(Optional.of(word))) {
             return false;
         }
         return view.counts(word)
                 ? !word.hasFailed() && !word.listing.isOld()
-                : view.isOpen()
-                        && view.isListed(id.lot())
-                        && (word.isWithdrawal() || possibleBid().isPresent());
+                : view.isOpen() && (word.isWithdrawal() || possibleBid().isPresent());
     }
 
     /** Any bid on this line, as the trader is shown it. */
@@ -185,7 +170,7 @@ final class LineView {
         }
         int position = Collections.binarySearch(words, word, view.order().reversed());
         if (position < 0) {
-            return isSuspect(word) && view.isOpen() && !view.isVoid(word) ? State.WAITING : State.EXCLUDED;
+            return State.EXCLUDED;
         }
         // Nearest first. Any later word ends one that does not count, but only a proven word ends one that does.
         List<Word> above = words.subList(0, position).reversed();
@@ -196,8 +181,12 @@ final class LineView {
             return word.excluded ? State.EXCLUDED : State.REFUSED;
         } else if (isUntimed() && ending.equals(firm) && ending.equals(top()) && !isWanted()) {
             return State.UNCONFIRMED;
+        } else if (hasUnsharedChange() && !(isWanted() && view.isOpen()) && shown().equals(Optional.of(word))) {
+            return State.UNCONFIRMED;
         } else if (ending.isPresent() || putOut) {
             return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
+        } else if (mayBePlacedUnseen(word)) {
+            return State.UNCONFIRMED;
         } else if (!view.counts(word)) {
             return view.isOpen() && !view.isVoid(word) ? State.WAITING : State.EXCLUDED;
         }
@@ -209,8 +198,11 @@ final class LineView {
         return status == Status.WITHDRAWN || status == Status.VOID || status == Status.APPLIED;
     }
 
-    private boolean isSuspect(Word word) {
-        return suspect.filter(word::equals).isPresent();
+    /** A listing that the folder has never read, as for lack of its key, is not an empty one. */
+    private boolean mayBePlacedUnseen(Word word) {
+        return view.age(word) > 0
+                && view.present().readNs() == 0
+                && view.auction().stage() != Stage.CANCELLED;
     }
 
     private boolean isPending(Word word) {
@@ -220,12 +212,14 @@ final class LineView {
     private Optional<String> remark(Word word, State state) {
         if (state == State.UNCONFIRMED && isUntimed() && firm.equals(top())) {
             return Optional.of(UNTIMED);
+        } else if (state == State.UNCONFIRMED && mayBePlacedUnseen(word)) {
+            return Optional.of("the folder has not read the new listing, where it may have been placed again");
+        } else if (hasUnsharedChange() && shown().equals(Optional.of(word))) {
+            return Optional.of(UNSHARED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
             return Optional.empty();
         } else if (view.isVoid(word)) {
-            return Optional.of(VOID);
-        } else if (suspect.isPresent()) {
-            return Optional.of("its last word has a key that has been replaced, and is not from this folder");
+            return view.whyVoid(word);
         }
         return Optional.of(
                 word.listing.equals(view.present())

@@ -22,7 +22,7 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats) {
         OVERRIDDEN,
         /** It was given before, and the replacement or withdrawal that followed it is confirmed. */
         PASSED_OVER,
-        /** The listing is cancelled. It is stored as the last word, for {@link Request.Again} from this folder. */
+        /** The listing was cancelled meanwhile, and it waits for {@link Request.Again}. A change with no receipt is unconfirmed. */
         WAITING,
         /** See {@link Plan.Step#whyLeftOut}. */
         LEFT_OUT

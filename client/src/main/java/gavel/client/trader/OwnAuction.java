@@ -61,10 +61,10 @@ final class OwnAuction {
                 && (admission().isPresent() || info().stage() == Stage.CANCELLED);
     }
 
-    /** The key to seal with. Any will do for a cancelled listing, where the entry is only kept as the last word. */
+    /** The key to seal with. A change that is kept for a cancelled listing has the key of its bid. */
     SigningKey key() {
         if (info().stage() == Stage.CANCELLED) {
-            return trader.keys.likeliest();
+            return view().key().flatMap(trader.keys::find).orElseGet(trader.keys::likeliest);
         }
         VerifyingKey taken = admission()
                 .orElseThrow(() -> new ClusterException(

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 /** Plans new bids: which of them are repeats, and which lines the others take. */
 final class Placing {
     private static final int SHOWN_BESIDE = 10;
+    private static final String TAKEN_BACK =
+            "it was given before the postponement, and then replaced or withdrawn. To place it afresh, give it a new reference";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** @param deposit empty for any */
@@ -73,9 +75,11 @@ final class Placing {
         private final Map<Twins, Integer> nextTwin = new HashMap<>();
         private final Map<String, Money> amountByReference = new HashMap<>();
         private final Map<Long, Word> wantedByMark = new HashMap<>();
+        private final Set<Said> takenBack = new HashSet<>();
 
         OnLot(String lot) {
             this.lot = lot;
+            noteTakenBack();
             for (LineView line : view.on(lot)) {
                 line.top().filter(_ -> line.isWanted()).ifPresent(top -> wantedByMark.put(top.mark, top));
                 for (Word word : line.all()) {
@@ -88,6 +92,31 @@ final class Placing {
                     }
                 }
             }
+        }
+
+        /**
+         * A clean slate brings back no bid that was withdrawn or replaced before it, or whose lot has been withdrawn from
+         * since. Only a bar does, since a thief may have been the one to take the bid back.
+         */
+        private void noteTakenBack() {
+            boolean left =
+                    view.on(lot).stream().anyMatch(line -> line.all().getLast().isWithdrawal());
+            for (LineView line : view.voidOn(lot)) {
+                List<Word> words = line.all().stream()
+                        .filter(word -> !view.isBarred(word) && !word.wasRefusedForItself())
+                        .toList();
+                for (Word word : words) {
+                    if (left || !word.amount.equals(words.getFirst().amount)) {
+                        word.amount.ifPresent(amount -> takenBack.add(new Said(amount, word.mark, Optional.empty())));
+                    }
+                }
+            }
+        }
+
+        private boolean wasTakenBack(Wish wish) {
+            return !takenBack.isEmpty()
+                    && view.marks(lot, wish.reference()).stream()
+                            .anyMatch(mark -> takenBack.contains(new Said(wish.amount(), mark, Optional.empty())));
         }
 
         void place(List<Integer> rows) {
@@ -153,16 +182,9 @@ final class Placing {
             Wish wish = wishes.get(row);
             taken.add(line.id().line());
             UnaryOperator<String> where = problem -> wish.mistake("amount", problem);
-            Optional<Word> suspect = line.suspect();
-            if (suspect.isPresent()) {
-                // The row is the trader's own word. Only one that differs may undo what the trader meant.
-                boolean same = says(suspect.get(), wish);
-                seal(row, line, List.of(), same ? List.of() : List.of(Carrying.oldKey(suspect.get(), where)));
-                return;
-            }
             Word top = line.top().orElseThrow();
             boolean stands = says(top, wish);
-            Carrying.Check check = carrying.check(line, top, where);
+            Carrying.Check check = carrying.check(top, where);
             boolean newDeposit = wish.deposit().isPresent()
                     && line.all().stream().noneMatch(word -> wish.deposit().equals(Optional.of(word.deposit)));
             if (stands && !view.counts(top) && (newDeposit || check.obstacle().isPresent())) {
@@ -192,7 +214,7 @@ final class Placing {
                                 "this bid has been replaced, and "
                                         + check.obstacle().get()));
             } else if (stands && top.isUntimed()) {
-                planner.say(line, top.amount, carrying.deposit(top), planner.markAfter(top), view.reference(top));
+                planner.say(line, top.amount, carrying.deposit(top), top.mark, view.reference(top));
             } else {
                 carrying.finish(line, top);
             }
@@ -286,7 +308,13 @@ final class Placing {
         private void seal(int row, LineView line, List<OwnBid> beside, List<Slip> known) {
             Wish wish = wishes.get(row);
             Money amount = wish.amount();
-
+            // The row has had its turn at a line, so the others take those that a machine which knows less gives them.
+            if (wasTakenBack(wish) && !hasHad(line, wish)) {
+                Step step =
+                        Planner.step(Action.PLACE, line, wish.reference(), Optional.of(amount), Money.ZERO, List.of());
+                steps.put(row, step.leftOut(Optional.of(TAKEN_BACK)));
+                return;
+            }
             Optional<Money> deposit = wish.deposit().or(() -> planner.standardDeposit(planner.setting.terms(), lot));
             Optional<String> uncovered = Planner.uncovered(amount, deposit);
             if (uncovered.isPresent()) {

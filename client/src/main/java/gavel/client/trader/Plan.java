@@ -25,7 +25,7 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
         PASS_OVER,
         /** A bid that waits is placed again. */
         CARRY,
-        /** A bid that waits is not placed again, or one that has changed since a preview is not replaced. */
+        /** Nothing is sent for it, as for a bid that is void or has changed since a preview. */
         LEAVE_OUT
     }
 

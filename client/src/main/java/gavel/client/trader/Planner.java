@@ -78,6 +78,7 @@ final class Planner {
             case Request.Withdraw(List<BidName> names) -> new Changing(planner).withdraw(names);
             case Request.Again(List<BidName> without) -> new Carrying(planner).again(without);
         }
+        new Carrying(planner).takeAlong(planner.steps);
         planner.checkFunds();
         return planner.planned();
     }
@@ -85,7 +86,7 @@ final class Planner {
     /** What finishes the folder's own last words. It has no steps, and makes no new revision. */
     static Planned finishing(Setting setting) {
         Planner planner = new Planner(setting, Consent.NONE);
-        new Carrying(planner).unfinished();
+        new Carrying(planner).unfinished(planner.view.listings(), _ -> true);
         return planner.planned();
     }
 
@@ -148,20 +149,11 @@ final class Planner {
     Revision above(LineView line, Revision revision) {
         return revision.above(Math.min(
                 Revision.MOST - 1,
-                line.top()
-                        .filter(top -> !view.isSpent(top))
-                        .map(top -> top.precedence.revision())
-                        .orElse(0L)));
+                line.top().map(top -> top.precedence.revision()).orElse(0L)));
     }
 
     long mark(String lot, String reference) {
         return setting.secrets().mark(setting.terms().position(lot), reference);
-    }
-
-    /** The mark for a word that follows this one. A machine that has only the present key must find the reference too. */
-    long markAfter(Word word) {
-        String reference = view.reference(word);
-        return view.hasOldKey(word) && !reference.isEmpty() ? mark(word.id.lot(), reference) : word.mark;
     }
 
     Optional<String> unlisted(String lot) {

@@ -15,8 +15,6 @@ public record Slip(Kind kind, String id, String message) {
         /** A new bid on a lot where the account has one. */
         FURTHER,
         /** A bid is placed although the account's earlier instructions could not all be read. */
-        UNREAD,
-        /** The last word on a bid was given under a key that has been replaced, and not from this folder. */
-        OLD_KEY
+        UNREAD
     }
 }

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.protocol.Listing;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A listing's lots, by name. */
@@ -23,8 +24,8 @@ final class Terms {
         return Optional.ofNullable(positions.get(name)).map(listing.lots()::get);
     }
 
-    /** One that is not listed has the position after the last, which no validator takes. */
+    /** Of a lot that is listed. */
     int position(String name) {
-        return positions.getOrDefault(name, positions.size());
+        return Objects.requireNonNull(positions.get(name), name);
     }
 }

@@ -88,10 +88,10 @@ public final class Trader {
         return catalogue.all();
     }
 
-    /** The known auctions that have not ended and where {@link Bids#resend} has something to do. It asks nothing. */
+    /** The known auctions where {@link Bids#resend} has something to do. It asks nothing. */
     public List<AuctionInfo> unfinished() {
         return knownAuctions().stream()
-                .filter(auction -> !auction.hasEnded() && new Bids(auction(auction.id())).hasUnfinished())
+                .filter(auction -> auction.stage() != Stage.SETTLED && new Bids(auction(auction.id())).hasUnfinished())
                 .toList();
     }
 

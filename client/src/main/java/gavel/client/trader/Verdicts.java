@@ -5,7 +5,6 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
-import gavel.protocol.ledger.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,9 @@ import java.util.stream.Stream;
 /** Says what came of a plan, by the view after its entries were sent and the cluster was read again. */
 final class Verdicts {
     static final String OVERRIDDEN = "a later instruction for this bid has taken its place";
+    private static final String KEPT =
+            "the listing was cancelled, and no validator takes this change until the auction is"
+                    + " listed again. Until one does, another machine may place the bid again as it was";
 
     private record Judged(Verdict verdict, Optional<String> why) {
         Judged(Verdict verdict, String why) {
@@ -131,7 +133,12 @@ final class Verdicts {
     private Outcome.Row row(Step step) {
         LineView line = view.line(line(step));
         if (step.action() == Action.LEAVE_OUT) {
-            return new Outcome.Row(step, Verdict.LEFT_OUT, line.bid().or(step::from), step.whyLeftOut());
+            // Another bid may have a void one's line by now.
+            boolean isVoid = step.latest().isPresent()
+                    && line.all().stream()
+                            .noneMatch(word -> word.slot.equals(step.latest().get()));
+            return new Outcome.Row(
+                    step, Verdict.LEFT_OUT, isVoid ? step.from() : line.bid().or(step::from), step.whyLeftOut());
         }
         Optional<Word> word = Optional.ofNullable(words.get(line.id())).map(it -> orFirstTry(line, it));
         Judged judged = word.map(it -> judge(line, it))
@@ -174,15 +181,14 @@ final class Verdicts {
     private Judged judge(LineView line, Word word) {
         List<Word> since = line.downTo(word);
         if (view.isVoid(word)) {
-            return new Judged(Verdict.REFUSED, LineView.VOID);
+            return new Judged(Verdict.REFUSED, view.whyVoid(word));
         } else if (!view.counts(word)) {
-            String why = view.auction().stage() == Stage.CANCELLED
-                    ? "the listing was cancelled"
-                    : "the listing has no such lot";
-            return new Judged(
-                    Verdict.WAITING,
-                    why + ", and this is kept as the bid's last word, in this folder only"
-                            + (word.isUntimed() ? ". But " + LineView.UNTIMED : ""));
+            boolean isChange = word.isWithdrawal() || line.hasUnsharedChange();
+            return isChange && !word.isShared()
+                    ? new Judged(Verdict.UNCONFIRMED, KEPT)
+                    : new Judged(
+                            Verdict.WAITING,
+                            "the listing was cancelled, and this waits for the next as the bid's last word");
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()
@@ -212,7 +218,7 @@ final class Verdicts {
         return word.isUntimed() && view.isOpen() && planned.said().contains(word.id);
     }
 
-    private static LineId line(Step step) {
+    static LineId line(Step step) {
         return new LineId(step.lot(), Line.parse(step.line()));
     }
 }

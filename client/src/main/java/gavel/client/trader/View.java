@@ -7,7 +7,6 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
-import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,7 +31,7 @@ final class View {
     /**
      * One lot's lines, in the order in which they became known.
      *
-     * @param voided the lines that its {@link #isVoid void} words made. They are only shown
+     * @param voided the lines that its {@link #isVoid void} words made
      */
     private record Lot(
             Map<Line, LineView> lines,
@@ -43,6 +43,7 @@ final class View {
 
     private final AuctionInfo auction;
     private final List<Words> listings;
+    private final boolean admitted;
     private final Optional<VerifyingKey> key;
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new HashMap<>();
@@ -58,10 +59,11 @@ final class View {
     View(AuctionInfo auction, List<Words> listings, Optional<VerifyingKey> key, List<SigningKey> keys) {
         this.auction = auction;
         this.listings = listings;
-        this.key = key;
+        this.admitted = key.isPresent();
         this.lastVoiding = (int) listings.reversed().stream()
                 .takeWhile(listing -> listing.voided().isEmpty())
                 .count();
+        this.key = key.or(this::lastUsedKey);
         listings.forEach(listing -> listing.terms()
                 .ifPresent(terms -> keys.forEach(own ->
                         secrets.add(new Secrets(terms, own.verifyingKey(), new KeySecrets(own, listing.auction()))))));
@@ -81,47 +83,44 @@ final class View {
 
     /** Whether a word that does not count can still be placed again. */
     boolean isOpen() {
-        return auction.stage() == Stage.OPEN
-                && (key.isPresent() || present().voided().isEmpty());
+        return auction.stage() == Stage.OPEN && (admitted || present().voided().isEmpty());
     }
 
     /** Whether the tally would look at the entry, if it is in the cut. */
     boolean counts(Word word) {
-        return word.listing.equals(present())
-                && auction.stage() != Stage.CANCELLED
-                && !word.isVoided()
-                && isListed(word.id.lot());
+        return word.listing.equals(present()) && auction.stage() != Stage.CANCELLED && !word.isVoided();
     }
 
-    /** A withdrawal from a lot that a postponement has dropped is only kept, in case the next brings the lot back. */
-    boolean isListed(String lot) {
-        return present().terms().map(terms -> terms.lot(lot).isPresent()).orElse(true);
-    }
-
-    /** Whether it was sealed under a key that is out of use. */
-    boolean hasOldKey(Word word) {
-        return key.map(taken -> !taken.equals(word.entry.key(0))).orElse(false);
+    /** The key of the words that are not void. */
+    Optional<VerifyingKey> key() {
+        return key;
     }
 
     /**
-     * Whether a revocation or a suspension has ended it, in its own listing or a later one. That leaves a clean slate: a
-     * thief may have written any part of the past, and a machine with only the new key cannot read it. So no plan looks at
-     * such a word.
+     * Whether something has left a clean slate since it was given: a revocation, a suspension, or a listing that takes
+     * another key or lacks its lot. A thief may have written any part of that past, a machine with only the new key cannot
+     * read it, and no validator takes a change for a lot that is gone. So no plan builds on such a word.
      */
     boolean isVoid(Word word) {
+        return whyVoid(word).isPresent();
+    }
+
+    Optional<String> whyVoid(Word word) {
+        if (isBarred(word)) {
+            return Optional.of("its key was revoked, or the account was suspended");
+        } else if (!key.equals(Optional.of(word.entry.key(0)))) {
+            return Optional.of("its key has been replaced");
+        }
+        boolean dropped = age(word) > 0
+                && listings.reversed().subList(0, age(word)).stream()
+                        .flatMap(later -> later.terms().stream())
+                        .anyMatch(terms -> terms.lot(word.id.lot()).isEmpty());
+        return Optional.of("a postponement dropped its lot").filter(_ -> dropped);
+    }
+
+    /** Whether a revocation or a suspension has ended it, in its own listing or a later one. */
+    boolean isBarred(Word word) {
         return word.isVoided() || age(word) > lastVoiding;
-    }
-
-    /**
-     * Whether it has an old key and a revision that is no date. Only a thief brings that about, and it may leave no higher
-     * revision, so any word under the present key takes its place.
-     */
-    boolean isSpent(Word word) {
-        return word.precedence.revision() > Revision.at(Long.MAX_VALUE).value() && hasOldKey(word);
-    }
-
-    boolean hasVoided() {
-        return lastVoiding < listings.size();
     }
 
     /** How many postponements ago it was sealed. */
@@ -178,6 +177,25 @@ final class View {
         return lot(lot).lines().values();
     }
 
+    /** What the lot's void words made of its lines. */
+    Collection<LineView> voidOn(String lot) {
+        return lot(lot).voided().values();
+    }
+
+    /** The line's words, the void ones too. */
+    List<Word> wordsOn(LineId id) {
+        return Stream.concat(
+                        Stream.of(line(id)),
+                        Stream.ofNullable(lot(id.lot()).voided().get(id.line())))
+                .flatMap(line -> line.all().stream())
+                .toList();
+    }
+
+    /** The line of a void word. */
+    LineView voidLine(Word word) {
+        return Objects.requireNonNull(lot(word.id.lot()).voided().get(word.id.line()));
+    }
+
     /** It has no words if the line has never been used. */
     LineView line(LineId id) {
         LineView line = lot(id.lot()).lines().get(id.line());
@@ -206,6 +224,16 @@ final class View {
                 .findFirst()
                 .orElseThrow();
         return first.secrets().furtherLine(first.terms().position(wish.lot()), wish.amount(), wish.reference(), twin);
+    }
+
+    /** Validators name the key only of an unsettled auction. Of any other, the entries that they took show it. */
+    private Optional<VerifyingKey> lastUsedKey() {
+        return listings.reversed().stream()
+                .flatMap(
+                        listing -> Stream.concat(listing.all().stream().filter(Word::isShared), listing.all().stream()))
+                .filter(word -> !isBarred(word))
+                .map(word -> word.entry.key(0))
+                .findFirst();
     }
 
     private Lot lot(String name) {

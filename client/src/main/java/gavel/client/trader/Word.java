@@ -75,7 +75,12 @@ final class Word {
         return receipt.isPresent() || revealed.isPresent();
     }
 
-    /** Whether it is known not to be. */
+    /** Whether validators are known to have it, so that the account's other machines can know of it. */
+    boolean isShared() {
+        return isProven() || !isOwn();
+    }
+
+    /** Whether it is known not to be in the cut. */
     boolean hasFailed() {
         return !isProven() && (excluded || against.filter(Reason::isFinal).isPresent());
     }

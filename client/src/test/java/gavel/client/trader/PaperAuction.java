@@ -277,7 +277,7 @@ final class PaperAuction {
                 Set<Fact> all = new LinkedHashSet<>(facts(id));
                 all.add(new Fact.Listed(listing));
                 all.add(new Fact.Read(
-                        0, voided.getOrDefault(id, List.of()).stream().toList(), true, 0));
+                        1, voided.getOrDefault(id, List.of()).stream().toList(), true, 0));
                 cut.forEach((sent, receipt) -> {
                     if (sent.auction().equals(id)) {
                         all.addAll(new Sealing(CLUSTER, id, 0).readBack(sent.entry(), keys, listing));

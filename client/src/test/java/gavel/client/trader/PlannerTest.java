@@ -175,10 +175,10 @@ class PlannerTest {
     }
 
     @Test
-    void aBidOnADroppedLotCanBeWithdrawnAndStaysSoWhenTheLotComesBack() {
+    void aBidOnADroppedLotIsVoidAndStaysSoWhenTheLotComesBack() {
         main.send(place("east", 77));
         auction.postpone(500, "north");
-        assertThat(verdicts(main.send(withdraw("east")))).containsExactly(Verdict.WAITING);
+        assertThat(verdicts(main.send(withdraw("east")))).containsExactly(Verdict.LEFT_OUT);
         auction.postpone();
         main.send(again());
         assertThat(auction.standing()).isEmpty();

@@ -194,10 +194,11 @@ class TwoMachinesTest {
         auction.changeKey();
         main.keys.add(auction.key);
         auction.postpone();
-        assertThat(verdicts(main.send(again()))).containsExactly(Verdict.LEFT_OUT, Verdict.DONE, Verdict.LEFT_OUT);
+        assertThat(verdicts(main.send(again()))).hasSize(3).containsOnly(Verdict.LEFT_OUT);
+        assertThat(auction.standing()).isEmpty();
+        main.send(place("south", 100));
+        assertThat(verdicts(main.send(again(BidName.of("east"))))).containsExactly(Verdict.LEFT_OUT);
         assertThat(auction.standing()).containsExactly("south 100");
-        main.send(again(BidName.of("east")), Slip.Kind.OLD_KEY);
-        assertThat(auction.standing()).containsExactly("north 399", "south 100");
     }
 
     @ParameterizedTest
@@ -408,19 +409,19 @@ class TwoMachinesTest {
         auction.changeKey();
         main.keys.add(auction.key);
         auction.postpone();
-        assertThatThrownBy(() -> main.send(replace("north", 190))).hasMessageContaining("was withdrawn");
+        assertThatThrownBy(() -> main.send(replace("north", 190))).hasMessageContaining("is void");
     }
 
     @Test
-    void aReplacementGoesOnFromTheBidThatItNamesThoughTheFoldersOwnHadThatLine() {
+    void aBidUnderANewKeyTakesNothingFromTheFoldersOwnThatHadItsLine() {
         main.send(place(wish("north", 100, "a")));
         auction.machine().send(withdraw("a"));
         auction.machine().send(place(wish("north", 50, "b")));
         auction.changeKey();
         main.keys.add(auction.key);
         auction.postpone();
-        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("was withdrawn");
-        main.send(replace("b", 60));
+        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("is void");
+        main.send(place(wish("north", 60, "b")));
         main.send(replace("b", 70));
         assertThat(main.bids()).extracting(OwnBid::reference).containsExactly("b");
         assertThat(auction.standing()).containsExactly("north 70");
