@@ -81,16 +81,17 @@ test("bids and withdrawals on lines have Java's bytes, and a bare key reads them
     const sealer = sealerAt(EPOCH_MS + revision);
     // No date gives the very last revisions, so the sealer must first see the one before.
     if (revision > gavel.revisionAt(Infinity)) {
-      const before = hexToBytes(vector.entry).map((byte, at) => (at === 39 ? byte & 0xbf : byte));
+      const before = hexToBytes(vector.entry).map((byte, at) => (at === 15 ? byte - 1 : byte));
       sealer.see({ auction, shard: vectors.shard, slot: vector.slot, bytes: before });
     }
     const amountCents = optionalCents(vector.amount);
-    const draft = { lot, line, reference, writeOnly, depositCents: cents(vector.deposit) };
+    const draft = { lot, line, reference, writeOnly, depositCents: cents(vector.deposit), megawatts: vector.megawatts };
     const random = drawing(vector.random);
     const made = amountCents ? sealer.bid({ ...draft, amountCents }, random) : sealer.withdrawal(draft, random);
     assert.deepEqual([made.slot, bytesToHex(made.bytes)], [vector.slot, vector.entry]);
     assert.deepEqual([headerOf(made).revision, headerOf(made).mark], [revision, vector.mark]);
     assert.equal(sealerWith().readBack(made), optionalCents(vector.readBack));
+    assert.equal(sealerWith().read(made)?.megawatts, vector.readBack ? vector.megawatts : undefined);
     assert.equal(sealerWith(undefined, "11".repeat(32)).readBack(made), undefined);
   }
 });

@@ -1,28 +1,27 @@
 /** The bytes of an entry, as docs/wire-format.md lays them out. */
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { check, type Hex, hex, int, long, money } from "./codec.ts";
-import { hash, ZERO_DIGEST } from "./hash.ts";
+import { hash } from "./hash.ts";
 
-const LOT_AT = 4;
-const KEY_AT = 6;
-const DEPOSIT_AT = 38;
-const LINE_AT = 46;
-export const SALT_AT = 62;
-export const MARK_AT = 70;
-export const U_AT = 78;
-export const BODY_AT = 110;
-export const PROOF_AT = 134;
-export const SIGNATURE_AT = 262;
-export const ENTRY_BYTES = 326;
+const KIND_AT = 1;
+const LOT_AT = 2;
+const REVISION_AT = 8;
+const KEY_AT = 16;
+const DEPOSIT_AT = 48;
+const LINE_AT = 64;
+export const SALT_AT = 80;
+const MARK_AT = 88;
+export const U_AT = 96;
+export const BODY_AT = 128;
+export const PROOF_AT = 160;
+export const LINK_AT = 288;
+export const SIGNATURE_AT = 312;
+export const ENTRY_BYTES = 376;
 
-const PLAIN_BID = [1, 1];
-const DATED = 0x80;
-const WITHDRAWS = 0x40;
-const HIGH_MASK = 2 ** 30 - 1;
-/** A revision's lowest ten bits are the top of the deposit's field. */
-const LOW_RANGE = 2 ** 10;
-const DEPOSIT_BITS = 54n;
+const VERSION = 3;
+const BID = 1;
+const WITHDRAWAL = 2;
 const MAX_LOT = 0xffff;
 const LINE_DIGITS = 32;
 
@@ -64,57 +63,50 @@ function lineOf(digits: Hex): Line {
   return Number.isSafeInteger(number) ? number : digits;
 }
 
-function lotField(lot: number): Uint8Array {
-  check(Number.isInteger(lot) && lot >= 0 && lot <= MAX_LOT, `no listing has a lot at position ${lot}`);
-  return int.encode(lot);
-}
-
 /** The header of a bid that names no line, and so is alone on a new one. */
 export function plainHeader(lot: number, key: Hex, depositCents: bigint): Uint8Array {
-  const fields = [lotField(lot), hexToBytes(key), money.encode(depositCents), hexToBytes(ZERO_DIGEST)];
-  return concatBytes(Uint8Array.from(PLAIN_BID), ...fields);
+  check(Number.isInteger(lot) && lot >= 0 && lot <= MAX_LOT, `no listing has a lot at position ${lot}`);
+  const header = new Uint8Array(U_AT);
+  header.set([VERSION, BID, lot >> 8, lot & 0xff]);
+  header.set(hexToBytes(key), KEY_AT);
+  header.set(money.encode(depositCents), DEPOSIT_AT);
+  return header;
 }
 
 /** The header of a line's value, with a salt of 0. */
 export function datedHeader({ lot, key, line, revision, withdrawal, depositCents, mark }: Header): Uint8Array {
   const header = plainHeader(lot, key, depositCents);
-  const kind = withdrawal ? DATED | WITHDRAWS : DATED;
-  header.set(int.encode((kind << 24) | Math.floor(revision / LOW_RANGE)));
-  header.set(long.encode((BigInt(revision % LOW_RANGE) << DEPOSIT_BITS) | depositCents), DEPOSIT_AT);
+  header[KIND_AT] = withdrawal ? WITHDRAWAL : BID;
+  header.set(long.encode(BigInt(revision)), REVISION_AT);
   header.set(hexToBytes(lineDigits(line)), LINE_AT);
   header.set(hex(8).encode(mark), MARK_AT);
   return header;
 }
 
 export function headerOf({ bytes, slot }: Entry): Header {
+  check(isCurrentLayout(bytes), "this entry is of a release before 4.0.0");
   const fields = new DataView(bytes.buffer, bytes.byteOffset, ENTRY_BYTES);
-  const dated = fields.getUint8(0) >= DATED;
-  const deposit = fields.getBigUint64(DEPOSIT_AT);
-  const named = bytesToHex(bytes.subarray(LINE_AT, U_AT));
+  const revision = Number(fields.getBigUint64(REVISION_AT));
   return {
     lot: fields.getUint16(LOT_AT),
     key: bytesToHex(bytes.subarray(KEY_AT, DEPOSIT_AT)),
-    line: lineOf((named === ZERO_DIGEST ? slot : named).slice(0, LINE_DIGITS)),
-    revision: dated ? (fields.getUint32(0) & HIGH_MASK) * LOW_RANGE + Number(deposit >> DEPOSIT_BITS) : 0,
-    withdrawal: dated && (fields.getUint8(0) & WITHDRAWS) !== 0,
-    depositCents: BigInt.asUintN(Number(DEPOSIT_BITS), deposit),
+    line: lineOf(revision === 0 ? slot.slice(0, LINE_DIGITS) : bytesToHex(bytes.subarray(LINE_AT, SALT_AT))),
+    revision,
+    withdrawal: bytes[KIND_AT] === WITHDRAWAL,
+    depositCents: fields.getBigUint64(DEPOSIT_AT),
     mark: bytesToHex(bytes.subarray(MARK_AT, U_AT)),
   };
 }
 
-/** Whether it has a form that counts: a plain bid, or a dated bid or withdrawal. Earlier releases had others. */
-export function isCurrentForm(entry: Entry): boolean {
-  const { revision, withdrawal } = headerOf(entry);
-  const isZero = (from: number, to: number) => entry.bytes.subarray(from, to).every((byte) => byte === 0);
-  return revision === 0 ? isZero(LINE_AT, U_AT) : !withdrawal || isZero(U_AT, BODY_AT);
-}
+/** False of the entries of an auction that was listed before 4.0.0. */
+export const isCurrentLayout = (bytes: Uint8Array) => bytes[0] === VERSION;
 
 /** @param bytes an entry's, at least up to its proof */
 export const slotOf = (auction: Hex, shard: number, bytes: Uint8Array): Hex =>
   hash("slot", auction, int.encode(shard), bytes.subarray(0, PROOF_AT));
 
 /** What an entry's key signs. */
-export const signedPart = (slot: Hex, proof: Uint8Array): Hex => hash("entry-signature", slot, proof);
+export const signedPart = (slot: Hex, proofAndLink: Uint8Array): Hex => hash("entry-signature", slot, proofAndLink);
 
 export function isWellSigned({ bytes, slot }: Entry): boolean {
   const signed = hexToBytes(signedPart(slot, bytes.subarray(PROOF_AT, SIGNATURE_AT)));

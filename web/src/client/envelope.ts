@@ -1,6 +1,6 @@
 /** TDH2 under the cluster's key, as far as a bidder needs it. */
 import { ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE, equalBytes, numberToBytesLE } from "@noble/curves/utils.js";
+import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { check, type Hex, int } from "./codec.ts";
 import { hash } from "./hash.ts";
@@ -31,15 +31,9 @@ export class Envelopes {
     this.key = Point.fromHex(sealingKey);
   }
 
-  /** The u and the body that hide `plaintext` from whoever lacks `r`. */
-  seal(plaintext: Uint8Array, r: bigint): { u: Uint8Array; body: Uint8Array } {
-    const u = this.uOf(r);
-    return { u, body: this.masked(plaintext, u, r) };
-  }
-
-  /** The plaintext, if `r` is what it was sealed with. */
-  reopen(u: Uint8Array, body: Uint8Array, r: bigint): Uint8Array | undefined {
-    return equalBytes(this.uOf(r), u) ? this.masked(body, u, r) : undefined;
+  /** u = rG, which is public, and K = rY, which opens the bid. */
+  pair(r: bigint): { u: Uint8Array; k: Uint8Array } {
+    return { u: this.uOf(r), k: this.key.multiply(r).toBytes() };
   }
 
   /** Shows that the sealer knew `r`, and binds the ciphertext to `label`. `s` must be random. */
@@ -57,10 +51,5 @@ export class Envelopes {
       }
     }
     return Point.BASE.multiply(r).toBytes();
-  }
-
-  private masked(bytes: Uint8Array, u: Uint8Array, r: bigint): Uint8Array {
-    const mask = hexToBytes(hash("tdh2-mask", u, this.key.multiply(r).toBytes()));
-    return bytes.map((byte, at) => byte ^ (mask[at] ?? 0));
   }
 }

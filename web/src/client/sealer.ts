@@ -1,13 +1,15 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import type { Clock } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
-import { check, decode, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
+import { check, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
 import type { Entry, Line } from "./entry.ts";
 import {
   BODY_AT,
   datedHeader,
   headerOf,
+  LINK_AT,
   PROOF_AT,
   plainHeader,
   SALT_AT,
@@ -26,8 +28,9 @@ const LEAST_REVISION = 2 ** 16;
 const MOST_REVISION = 2 ** 40 - 1;
 /** However wrong a time is, this leaves more revisions than an account has entries. */
 const LAST_DATE = MOST_REVISION - 2 ** 20;
-const CENTS_BYTES = 8;
-const PADDING = new Uint8Array(PROOF_AT - BODY_AT - CENTS_BYTES);
+const MAX_MEGAWATTS = 2 ** 31 - 1;
+const PADDING = new Uint8Array(16);
+const NO_LINK = new Uint8Array(SIGNATURE_AT - LINK_AT);
 const NO_MARK: Hex = "00".repeat(8);
 
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
@@ -52,6 +55,8 @@ export interface Draft extends Omit<Place, "line"> {
   /** Or else any entry of the line. */
   replaces?: Entry;
   amountCents: bigint;
+  /** The whole MW that it asks for, on a lot that is sold by the megawatt. They are sealed with the amount. */
+  megawatts?: number;
   /** Validators see it, so it must not follow from the amount. */
   depositCents: bigint;
   /** Whether to seal it so that not even the account's key can read it before the close. */
@@ -67,6 +72,11 @@ export function readSeed(json: string): Uint8Array {
 
 export const revisionAt = (timeMs: number) =>
   Math.max(LEAST_REVISION, Math.min(Math.floor(timeMs) - EPOCH_MS, LAST_DATE));
+
+function masked(bytes: Uint8Array, mask: Hex): Uint8Array {
+  const pad = hexToBytes(mask);
+  return Uint8Array.from(bytes, (byte, at) => byte ^ (pad[at] ?? 0));
+}
 
 /** Makes and reads one account's entries in one auction. It does not check them against the listing or the account's funds. */
 export class Sealer {
@@ -92,8 +102,12 @@ export class Sealer {
   }
 
   bid(draft: Draft, random: Random = randomBytes): Entry {
-    const { lot, line, replaces, reference, depositCents } = draft;
-    const plaintext = concatBytes(money.encode(draft.amountCents), PADDING);
+    const { lot, line, replaces, reference, depositCents, megawatts = 0 } = draft;
+    check(
+      Number.isInteger(megawatts) && megawatts >= 0 && megawatts <= MAX_MEGAWATTS,
+      `${megawatts} is no whole number of MW`,
+    );
+    const plaintext = concatBytes(money.encode(draft.amountCents), long.encode(BigInt(megawatts)), PADDING);
     if (line === undefined && !replaces) {
       check(!reference, "a bid with a reference needs a line");
       return this.seal(plainHeader(lot, this.key, depositCents), plaintext, scalar(random(64)), random);
@@ -113,14 +127,21 @@ export class Sealer {
   }
 
   /** The cents that validators will open. There are none for a withdrawal, a plain or write-only bid, or another key's. */
-  readBack({ bytes }: Entry): bigint | undefined {
-    const r = this.randomness(bytes.subarray(0, U_AT));
-    const plaintext = this.envelopes.reopen(bytes.subarray(U_AT, BODY_AT), bytes.subarray(BODY_AT, PROOF_AT), r);
-    if (!plaintext || plaintext.subarray(CENTS_BYTES).some((byte) => byte !== 0)) {
-      return undefined;
-    }
-    const cents = decode(long, plaintext.subarray(0, CENTS_BYTES));
-    return cents >= 0n && cents <= MAX_CENTS ? cents : undefined;
+  readBack(entry: Entry): bigint | undefined {
+    return this.read(entry)?.amountCents;
+  }
+
+  /** As `readBack`, with the quantity, which is 0 in a bid for a whole lot. */
+  read({ bytes }: Entry): { amountCents: bigint; megawatts: number } | undefined {
+    const header = bytes.subarray(0, U_AT);
+    const { u, k } = this.envelopes.pair(this.randomness(header));
+    const plaintext = masked(bytes.subarray(BODY_AT, PROOF_AT), hash("body-mask", this.bidKey(header, u, k), u));
+    const fields = new DataView(plaintext.buffer);
+    const [amountCents, megawatts] = [fields.getBigUint64(0), fields.getBigUint64(8)];
+    const opens = equalBytes(u, bytes.subarray(U_AT, BODY_AT)) && equalBytes(plaintext.subarray(16), PADDING);
+    return opens && amountCents <= MAX_CENTS && megawatts <= MAX_MEGAWATTS
+      ? { amountCents, megawatts: Number(megawatts) }
+      : undefined;
   }
 
   /** Makes sure that what it seals next on the entry's line overrides that entry. */
@@ -174,21 +195,31 @@ export class Sealer {
     return scalar(hexToBytes(this.secret("entry-randomness", header)));
   }
 
+  private bidKey(header: Uint8Array, u: Uint8Array, k: Uint8Array): Hex {
+    return hash("bid-key", this.auction, header, u, k).slice(0, 32);
+  }
+
   private secret(domain: string, ...parts: Uint8Array[]): Hex {
     return hash(domain, this.#seed, this.auction, ...parts);
   }
 
   private seal(header: Uint8Array, plaintext: Uint8Array, r: bigint, random: Random): Entry {
-    const { u, body } = this.envelopes.seal(plaintext, r);
+    const { u, k } = this.envelopes.pair(r);
+    const body = masked(plaintext, hash("body-mask", this.bidKey(header, u, k), u));
     const front = concatBytes(header, u, body);
     const label = hash("label-bid", slotOf(this.auction, this.shard, front));
-    return this.sign(front, this.envelopes.prove(label, u, body, r, scalar(random(64))));
+    return this.sign(front, concatBytes(this.envelopes.prove(label, u, body, r, scalar(random(64))), NO_LINK));
   }
 
-  private sign(front: Uint8Array, proof: Uint8Array): Entry {
+  private sign(front: Uint8Array, proofAndLink: Uint8Array): Entry {
     const { auction, shard } = this;
     const slot = slotOf(auction, shard, front);
-    const entry = { auction, shard, slot, bytes: concatBytes(front, proof, this.signature(signedPart(slot, proof))) };
+    const entry = {
+      auction,
+      shard,
+      slot,
+      bytes: concatBytes(front, proofAndLink, this.signature(signedPart(slot, proofAndLink))),
+    };
     untaken.add(entry);
     return entry;
   }

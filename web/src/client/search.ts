@@ -3,7 +3,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { type Sample, sampleOf } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
 import { check, type Hex } from "./codec.ts";
-import { ENTRY_BYTES, type Entry, headerOf, isCurrentForm, isWellSigned, slotOf } from "./entry.ts";
+import { ENTRY_BYTES, type Entry, headerOf, isCurrentLayout, isWellSigned, slotOf } from "./entry.ts";
 import type { OwnEntries } from "./records.ts";
 import type { Sealer } from "./sealer.ts";
 import { Busy, Rejected, type Validator } from "./validator.ts";
@@ -82,9 +82,13 @@ export async function holdingAt(validator: Validator, number: number, sealer: Se
     const question = sealer.question({ validator: number, afterEnd: false, salt: 0n, groups: ALL_GROUPS, known });
     const page = await validator.ownEntries(auction, shard, question);
     const sample = sampleOf(page.clockNs);
+    if (!page.hasLines) {
+      return { ...sample, hasLines: false, keys: page.keys, entries: [] };
+    }
     check(page.entries.length % ENTRY_BYTES === 0, "the entries are not whole");
     for (let at = 0; at < page.entries.length; at += ENTRY_BYTES) {
       const bytes = page.entries.slice(at, at + ENTRY_BYTES);
+      check(isCurrentLayout(bytes), "it shows an entry of another layout");
       entries.push({ auction, shard, slot: slotOf(auction, shard, bytes), bytes });
     }
     if (!page.more) {
@@ -114,5 +118,5 @@ export function unite(cluster: Cluster, holdings: Holding[]): Entry[] {
       found.set(entry.slot, entry);
     }
   }
-  return [...found.values()].filter(isCurrentForm);
+  return [...found.values()];
 }

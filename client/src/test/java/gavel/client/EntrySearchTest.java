@@ -48,7 +48,7 @@ class EntrySearchTest extends OnScriptedCluster {
     @Test
     void liarsCanNeitherInventAnEntryNorHoldUpTheSearch() {
         byte[] forged = entry(KEY, 1).bytes();
-        forged[Entries.LOT_AT + 3]++;
+        forged[Entries.LOT_AT + 1]++;
         Entries anothers = entry(SigningKey.generate(new Random(2)), 1);
         Entries real = entry(KEY, 2);
         servers.script = asked -> {

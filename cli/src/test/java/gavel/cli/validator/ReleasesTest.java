@@ -154,10 +154,12 @@ class ReleasesTest {
 
     /** A cut also has a spare copy of each entry that a slow answer made the client send to a second validator. */
     private String cutOf(String export) throws IOException {
-        long bytes = Folders.walk(folder.resolve(export)).stream()
-                .filter(file -> file.toString().endsWith(".entries"))
-                .mapToLong(file -> file.toFile().length())
-                .sum();
-        return " " + bytes / Entries.SIZE + " entries in ";
+        long entries = 0;
+        for (Path file : Folders.walk(folder.resolve(export))) {
+            if (file.toString().endsWith(".entries")) {
+                entries += new Entries(Files.readAllBytes(file)).count();
+            }
+        }
+        return " " + entries + " entries in ";
     }
 }

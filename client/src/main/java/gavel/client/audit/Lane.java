@@ -107,7 +107,8 @@ record Lane(
                 .flatMap(Optional::stream)
                 .toList();
         return Optional.of(batches)
-                .filter(_ -> batches.size() == batches() && entries.length == (long) length() * Entries.SIZE);
+                .filter(_ ->
+                        batches.size() == batches() && entries.length == (long) length() * Entries.sizeIn(entries));
     }
 
     /** One batch out of the lane's entries, unless it differs from what was certified. */
@@ -120,11 +121,12 @@ record Lane(
 
     /** The entries at these places in a lane's file, if they are there and well formed. */
     static Optional<Entries> slice(byte[] entries, int from, int to) {
-        if ((long) to * Entries.SIZE > entries.length) {
+        if ((long) to * Entries.sizeIn(entries) > entries.length) {
             return Optional.empty();
         }
         try {
-            return Optional.of(new Entries(Arrays.copyOfRange(entries, from * Entries.SIZE, to * Entries.SIZE)));
+            return Optional.of(new Entries(
+                    Arrays.copyOfRange(entries, from * Entries.sizeIn(entries), to * Entries.sizeIn(entries))));
         } catch (IllegalArgumentException malformed) {
             return Optional.empty();
         }

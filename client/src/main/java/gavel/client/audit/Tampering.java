@@ -50,14 +50,15 @@ final class Tampering {
                 due.put(lane.header(rank.batch()).first() + rank.index(), row);
             }
         });
-        this.held = Runs.of(
-                        IntStream.range(0, entries.length / Entries.SIZE)
-                                .boxed()
-                                .toList(),
-                        _ -> 1)
-                .parallelStream()
-                .flatMap(run -> hold(entries, run))
-                .toList();
+        this.held =
+                Runs.of(
+                                IntStream.range(0, entries.length / Entries.sizeIn(entries))
+                                        .boxed()
+                                        .toList(),
+                                _ -> 1)
+                        .parallelStream()
+                        .flatMap(run -> hold(entries, run))
+                        .toList();
         for (int at = 0; at < held.size(); at++) {
             Optional<Digest> slot = held.get(at).slot();
             if (slot.isPresent()) {

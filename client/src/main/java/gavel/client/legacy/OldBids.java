@@ -6,6 +6,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.lane.Receipt;
+import gavel.protocol.legacy.OldLayout;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -84,7 +85,7 @@ public final class OldBids {
             Entries entry = kept.entry();
             long revision = named(entry).isEmpty() ? 0 : entry.revision(0) << POSITION_BITS | (revisions.size() + 1);
             boolean lifts = isAffirmation(entry) && receipts.containsKey(slot);
-            revisions.merge(lifts ? Digest.read(entry.bytes(), Entries.U_AT) : slot, revision, Math::max);
+            revisions.merge(lifts ? OldLayout.affirms(entry, 0).orElseThrow() : slot, revision, Math::max);
         });
         return entries.entrySet().stream()
                 .filter(it -> !isAffirmation(it.getValue().entry()))
@@ -115,10 +116,10 @@ public final class OldBids {
     }
 
     private static Optional<Digest> named(Entries entry) {
-        return Optional.of(Digest.read(entry.bytes(), Entries.LINE_AT)).filter(slot -> !slot.equals(Digest.ZERO));
+        return OldLayout.replaces(entry, 0);
     }
 
     private static boolean isAffirmation(Entries entry) {
-        return !entry.isSealed(0) && !Digest.read(entry.bytes(), Entries.U_AT).equals(Digest.ZERO);
+        return OldLayout.affirms(entry, 0).isPresent();
     }
 }

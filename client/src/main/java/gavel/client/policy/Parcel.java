@@ -25,6 +25,10 @@ public final class Parcel {
 
     /** @param change whether it changes a bid, which the header of a line's value does not show unless it withdraws it */
     public Parcel(Entries entries, int index, boolean change) {
+        if (entries.isOld()) {
+            throw new IllegalArgumentException(
+                    "no auction takes an entry that a release before 4.0.0 sealed: seal it again");
+        }
         this.change = change || entries.isWithdrawal(index);
         this.entries = entries;
         this.index = index;

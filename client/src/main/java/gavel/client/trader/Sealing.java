@@ -67,8 +67,7 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
     List<Fact.Found> readBack(Entries entries, List<SigningKey> keys, Listing listing) {
         Sealer sealer = new Sealer(cluster, auction);
         List<Entries> sound = IntStream.range(0, entries.count())
-                .filter(i ->
-                        !entries.isRetired(i) && entries.lot(i) < listing.lots().size())
+                .filter(i -> !entries.isOld() && entries.lot(i) < listing.lots().size())
                 .mapToObj(entries::only)
                 .toList();
         return inRuns(sound, run -> {

@@ -146,9 +146,7 @@ public final class TickInbox {
      */
     private boolean mayCount(StoredBatch stored) {
         Entries entries = stored.entries();
-        return takesEntries
-                ? stored instanceof Batch && IntStream.range(0, entries.count()).noneMatch(entries::isRetired)
-                : replica.absorb(stored.carried());
+        return takesEntries ? stored instanceof Batch && !entries.isOld() : replica.absorb(stored.carried());
     }
 
     private Check check(int sender, Votes list) {

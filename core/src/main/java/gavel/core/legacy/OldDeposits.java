@@ -4,6 +4,7 @@ import gavel.core.admission.DepositCounter;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.legacy.OldLayout;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ public final class OldDeposits implements DepositCounter {
         long cents = rows.get(own, CHANGED) > 0 ? 0 : entries.depositCents(index);
         if (!entries.isPlain(index)) {
             totals.changes++;
-            int named = row(totals, Digest.read(entries.bytes(), index * Entries.SIZE + Entries.LINE_AT));
+            int named = row(totals, OldLayout.replaces(entries, index).orElseThrow());
             long highest = rows.get(named, CHANGED);
             long revision = entries.revision(index) + 1;
             int holder = highest == 0 ? named : (int) rows.get(named, HOLDER);

@@ -79,7 +79,7 @@ final class AmountsVerifier {
     }
 
     private void conclude(Pending from, long[] cents, boolean witnessed) {
-        if (!witnessed || cents.length != from.state.source.size()) {
+        if (!witnessed || cents.length != 2 * from.state.source.size()) {
             parts.peers().caught(from.sender);
         } else if (from.state.isLocked()) {
             self.host().mark(Mark.TRUSTED_AMOUNTS);

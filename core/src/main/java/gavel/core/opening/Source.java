@@ -11,6 +11,7 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Openable;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.Sealed;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,7 @@ final class Source {
 
     private final int size;
     private final long stampNs;
-    private final IntFunction<Ciphertext> sealed;
+    private final IntFunction<Sealed> sealed;
     private final Optional<Prefix> prefix;
 
     /** Of what follows the prefix. */
@@ -45,8 +46,7 @@ final class Source {
     private volatile @Nullable Chunk rest;
     private volatile @Nullable Chunk checked;
 
-    private Source(
-            int size, long stampNs, IntFunction<Ciphertext> sealed, Optional<Prefix> prefix, Supplier<Chunk> check) {
+    private Source(int size, long stampNs, IntFunction<Sealed> sealed, Optional<Prefix> prefix, Supplier<Chunk> check) {
         this.size = size;
         this.stampNs = stampNs;
         this.sealed = sealed;
@@ -58,7 +58,7 @@ final class Source {
         return new Source(
                 Math.min(id.end(), reserves.size()) - id.start(),
                 Long.MAX_VALUE,
-                position -> reserves.get(id.start() + position),
+                position -> new Sealed.Reserve(reserves.get(id.start() + position)),
                 Optional.empty(),
                 () -> Chunk.ofReserves(cluster, auction, id, reserves));
     }
@@ -71,7 +71,7 @@ final class Source {
         return new Source(
                 end - id.start(),
                 end == id.end() ? batches.getLast().batch().stampNs() : Long.MAX_VALUE,
-                position -> ciphertext(batches, id.start() + position),
+                position -> bid(auction, batches, id.start() + position),
                 prefix,
                 () -> Chunk.ofBids(
                         cluster, auction, id.start() + prefix.map(Prefix::size).orElse(0), end, batches));
@@ -125,9 +125,9 @@ final class Source {
         return chunk == null ? new Bodies(openable, sealed) : chunk.bodies();
     }
 
-    private static Ciphertext ciphertext(List<CheckedBatch> batches, int place) {
+    private static Sealed bid(Digest auction, List<CheckedBatch> batches, int place) {
         StampedBatch batch = batches.get(holding(batches, place)).batch();
-        return batch.entries().ciphertext(place - batch.header().first());
+        return new Sealed.Bid(auction, batch.entries(), place - batch.header().first());
     }
 
     /** A copy of those of a lane's batches that have its positions from {@code from} until before {@code to}. */

@@ -4,12 +4,12 @@ import static gavel.core.bidding.Batches.ALL;
 import static gavel.core.bidding.Batches.AUCTION;
 import static gavel.core.bidding.Batches.LANE;
 import static gavel.core.bidding.Batches.affirmation;
-import static gavel.core.bidding.Batches.all;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.countedChange;
 import static gavel.core.bidding.Batches.first;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
@@ -32,19 +32,19 @@ class OutdatedEntriesTest {
 
     static List<Entries> outdated() {
         Entries bid = bid(1);
-        return List.of(countedChange(bid, 0, 1), countedChange(bid, 1, 1), affirmation(bid));
+        return List.of(Batches.oldBid(1), countedChange(bid, 0, 1), countedChange(bid, 1, 1), affirmation(bid));
     }
 
     @ParameterizedTest
     @MethodSource("outdated")
-    void itIsRefusedAndTheRestOfItsRequestIsTaken(Entries outdated) {
-        assertThat(ChangesTest.send(bench, all(outdated, bid(1)))).containsExactly("outdated_entry", "receipt");
+    void itIsRefused(Entries outdated) {
+        assertThat(ChangesTest.send(bench, outdated)).containsExactly("outdated_entry");
     }
 
     @ParameterizedTest
     @MethodSource("outdated")
     void aLiarsBatchWithOneGetsNoVote(Entries outdated) {
-        assertThat(bench.propose(first(all(bid(1), outdated)), first(new LaneId(3, 1), bid(1))))
+        assertThat(bench.propose(first(outdated), first(new LaneId(3, 1), bid(1))))
                 .containsExactly("vote 3.1#1");
     }
 

@@ -21,6 +21,7 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Stamp;
 import gavel.protocol.lane.Tip;
 import gavel.protocol.lane.Votes;
+import gavel.protocol.legacy.OldLayout;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
@@ -91,20 +92,35 @@ public final class Batches {
         return SEALER.seal(List.of(value), RANDOM);
     }
 
-    /** A replacement as 1.2.0 made it if the count is 0, and as 2.0.0 did otherwise. Its proof is bad. */
+    /** A bid as the releases before 4.0.0 laid it out. Its proof is bad. */
+    public static Entries oldBid(Sealer.Bidder bidder, long depositCents) {
+        ByteBuffer entry = ByteBuffer.allocate(OldLayout.SIZE)
+                .put(new byte[] {1, 1})
+                .put(OldLayout.KEY_AT, bidder.key().verifyingKey().bytes())
+                .putLong(OldLayout.DEPOSIT_AT, depositCents)
+                .putLong(OldLayout.U_AT, RANDOM.nextLong());
+        return SEALER.sign(entry.array(), List.of(bidder));
+    }
+
+    public static Entries oldBid(long depositCents) {
+        return oldBid(ACCOUNT, depositCents);
+    }
+
+    /** A replacement as 1.2.0 made it if the count is 0, and as 2.0.0 did otherwise. */
     public static Entries countedChange(Entries of, int count, long depositCents) {
-        ByteBuffer entry = ByteBuffer.wrap(bid(depositCents).bytes())
+        ByteBuffer entry = ByteBuffer.wrap(oldBid(depositCents).bytes())
                 .put(0, (byte) (count == 0 ? 1 : 2))
-                .putChar(Entries.LOT_AT, (char) count)
-                .put(Entries.LINE_AT, slot(of).bytes());
+                .putChar(OldLayout.LOT_AT, (char) count)
+                .put(OldLayout.REPLACES_AT, slot(of).bytes());
         return SEALER.sign(entry.array(), List.of(ACCOUNT));
     }
 
     /** As 3.0.0 made it. */
     public static Entries affirmation(Entries of) {
-        ByteBuffer entry = ByteBuffer.wrap(withdrawal(1, 1).bytes())
-                .put(Entries.LINE_AT, slot(of).bytes())
-                .put(Entries.U_AT, slot(of).bytes());
+        ByteBuffer entry = ByteBuffer.wrap(oldBid(0).bytes())
+                .put(0, (byte) 0xc1)
+                .put(OldLayout.REPLACES_AT, slot(of).bytes())
+                .put(OldLayout.U_AT, slot(of).bytes());
         return SEALER.sign(entry.array(), List.of(ACCOUNT));
     }
 

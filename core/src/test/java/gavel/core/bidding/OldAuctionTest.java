@@ -15,6 +15,7 @@ import static gavel.core.bidding.Batches.certificate;
 import static gavel.core.bidding.Batches.countedChange;
 import static gavel.core.bidding.Batches.first;
 import static gavel.core.bidding.Batches.ns;
+import static gavel.core.bidding.Batches.oldBid;
 import static gavel.core.bidding.Batches.recording;
 import static gavel.core.bidding.Batches.slot;
 import static gavel.core.bidding.Batches.tip;
@@ -46,20 +47,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An auction that a release before 4.0.0 left open takes nothing more, and loses nothing. */
 class OldAuctionTest {
     private final Bench before = new Bench();
-    private final Entries bid = bid(7);
+    private final Entries bid = oldBid(7);
     private final Batch one = first(bid);
 
     @Test
     void aNewEntryIsRefusedAndOneThatItHoldsGetsItsReceipt() {
-        before.makeFirm(one, 20);
+        Entries held = bid(7);
+        Batch firm = first(held);
+        before.makeFirm(firm, 20);
         Bench bench = before.upgraded(Map.of());
         bench.run(500);
-        assertThat(bench.submit(all(bidOn(1, 1, 1), bid(1), affirmation(bid))).words())
-                .containsOnly("old_auction");
+        assertThat(bench.submit(all(bidOn(1, 1, 1), bid(1))).words()).containsOnly("old_auction");
+        assertThat(bench.submit(all(oldBid(1), affirmation(bid))).words()).containsOnly("old_auction");
 
-        Reply reply = bench.submit(bid);
-        bench.ack(one, 20, 2, 3, 4);
-        reply.assertReceipt(bid, 20);
+        Reply reply = bench.submit(held);
+        bench.ack(firm, 20, 2, 3, 4);
+        reply.assertReceipt(held, 20);
         assertThat(bench.heldCents(0)).isEqualTo(7);
         assertThat(bench.ownBatches()).isEmpty();
     }
@@ -117,7 +120,7 @@ class OldAuctionTest {
                 Certificate.of(Bench.PEERS.stream()
                         .map(peer -> ALL.vote(peer, voted, ns(20)))
                         .toList()));
-        Entries next = bid(1);
+        Entries next = oldBid(1);
         ReceiptHeader header =
                 new ReceiptHeader(AUCTION, 0, LANE, 2, 1, 1, next.tree().root(), certified.link(CLUSTER));
         BatchV1 old = new BatchV1(
@@ -139,7 +142,7 @@ class OldAuctionTest {
     @Test
     void chainsAndCountsOfChangesHoldTheirLastDepositInAnyOrder() {
         Entries replaced = countedChange(bid, 0, 20);
-        Entries other = bid(1_000);
+        Entries other = oldBid(1_000);
         List<Entries> entries = new ArrayList<>(List.of(
                 bid,
                 bid,
@@ -149,7 +152,7 @@ class OldAuctionTest {
                 countedChange(other, 1, 900),
                 countedChange(other, 2, 400),
                 countedChange(other, 2, 500),
-                bid(PENNILESS, 0, 5)));
+                oldBid(PENNILESS, 5)));
         entries.add(countedChange(entries.getLast(), 1, 0));
         for (int seed = 0; seed < 50; seed++) {
             Collections.shuffle(entries, new Random(seed));

@@ -99,7 +99,7 @@ final class Day {
         byte[] badSignature = bids(id, 1).bytes();
         badSignature[Entries.SIGNATURE_AT + 40] ^= 1;
         byte[] badProof = bids(id, 2).bytes();
-        badProof[Entries.SIGNATURE_AT - 20] ^= 1;
+        badProof[Entries.LINK_AT - 20] ^= 1;
         return Entries.concat(List.of(
                 bids(id, 7),
                 new Entries(badSignature),

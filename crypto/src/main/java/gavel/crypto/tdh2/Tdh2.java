@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +44,12 @@ public final class Tdh2 {
         Digest label(int index, Element u, byte[] body);
     }
 
+    /** Hides each message under a hash of its u and its K = rY. */
+    @FunctionalInterface
+    public interface Masker {
+        byte[] body(int index, Element u, Element k);
+    }
+
     private Tdh2() {}
 
     /** Seals each message. {@code random} must be fit for secrets: whoever can predict it can read them. */
@@ -60,9 +67,15 @@ public final class Tdh2 {
      */
     public static List<Ciphertext> seal(
             ThresholdKey key, List<byte[]> messages, List<Scalar> r, Labeller labeller, RandomGenerator random) {
+        return seal(key, r, (i, u, k) -> unmask(u, k, messages.get(i)), labeller, random);
+    }
+
+    /** The same with a mask of the caller's. */
+    public static List<Ciphertext> seal(
+            ThresholdKey key, List<Scalar> r, Masker masker, Labeller labeller, RandomGenerator random) {
         Group group = Group.standard();
         FixedBase second = group.fixedBase(SECOND_GENERATOR);
-        int count = messages.size();
+        int count = r.size();
         List<Scalar> s =
                 Stream.generate(() -> Scalar.random(random)).limit(count).toList();
         Elements u = multiples(group.generator(), r);
@@ -73,7 +86,7 @@ public final class Tdh2 {
 
         List<Ciphertext> sealed = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
-            byte[] body = unmask(u.get(i), k.get(i), messages.get(i));
+            byte[] body = masker.body(i, u.get(i), k.get(i));
             byte[] proof = new byte[Proof.SIZE];
             uBar.get(i).write(proof, Proof.U_BAR);
             w.get(i).write(proof, Proof.W);
@@ -84,20 +97,15 @@ public final class Tdh2 {
         return sealed;
     }
 
-    /** The message that shares would open, of each ciphertext that was sealed with the r at its position. */
-    public static List<Optional<byte[]>> reopen(ThresholdKey key, List<Ciphertext> ciphertexts, List<Scalar> r) {
+    /** The K that shares would give, of each ciphertext that was sealed with the r at its position. */
+    public static List<Optional<Element>> reopen(ThresholdKey key, List<Ciphertext> ciphertexts, List<Scalar> r) {
         Group group = Group.standard();
         Elements u = multiples(group.generator(), r);
         Elements k = multiples(group.fixedBase(key.key()), r);
-        List<Optional<byte[]>> messages = new ArrayList<>(r.size());
-        for (int i = 0; i < r.size(); i++) {
-            Ciphertext ciphertext = ciphertexts.get(i);
-            messages.add(
-                    ciphertext.u().equals(u.get(i))
-                            ? Optional.of(unmask(u.get(i), k.get(i), ciphertext.body()))
-                            : Optional.empty());
-        }
-        return messages;
+        return IntStream.range(0, r.size())
+                .mapToObj(i ->
+                        Optional.of(k.get(i)).filter(_ -> ciphertexts.get(i).u().equals(u.get(i))))
+                .toList();
     }
 
     /**

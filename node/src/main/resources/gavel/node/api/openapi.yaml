@@ -120,7 +120,7 @@ paths:
           schema: {type: integer, minimum: 0}
       requestBody:
         required: true
-        description: 1 to 512 entries of 326 bytes, end to end. Sending the same bytes again is harmless.
+        description: 1 to 512 entries of 376 bytes, end to end. Sending the same bytes again is harmless.
         content:
           application/vnd.gavel.wire: {schema: {type: string, format: binary}}
       responses:

@@ -40,7 +40,7 @@ class DamagedExportTest extends OnExportedDays {
     @ValueSource(
             ints = {
                 0,
-                Entries.LOT_AT + 3,
+                Entries.LOT_AT + 1,
                 Entries.KEY_AT,
                 Entries.DEPOSIT_AT + 7,
                 Entries.U_AT,

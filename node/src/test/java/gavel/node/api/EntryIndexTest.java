@@ -50,7 +50,7 @@ class EntryIndexTest {
         byte[] spoiled = real.bytes().clone();
         spoiled[Entries.SIGNATURE_AT + 40]++;
         byte[] invented = real.bytes().clone();
-        invented[Entries.LOT_AT + 3]++;
+        invented[Entries.LOT_AT + 1]++;
         Entries all = Entries.concat(List.of(new Entries(spoiled), new Entries(invented), real));
         LaneId lane = new LaneId(1, 1);
         Batch batch = Batch.sign(

@@ -31,6 +31,10 @@ public record Change(Digest original, long revision) {
         return new Change(original, dated().value() + 1);
     }
 
+    Line line() {
+        return Line.startOf(original);
+    }
+
     Revision dated() {
         if (revision < Revision.LEAST) {
             throw new IllegalArgumentException(

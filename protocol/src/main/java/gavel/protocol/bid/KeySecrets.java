@@ -44,13 +44,13 @@ public final class KeySecrets {
     }
 
     /**
-     * The 8 bytes that give a header an r of its own. One r with two amounts would show their difference, so the amount
+     * The 8 bytes that give a header an r of its own. One r with two amounts would show their difference, so the content
      * goes into these too, in case a restored machine draws the same {@code fresh} bytes again.
      */
-    long salt(byte[] bytes, int at, Money amount, byte[] fresh) {
+    long salt(byte[] bytes, int at, Content content, byte[] fresh) {
         MessageDigest sha = withHeader(SALT, bytes, at);
         sha.update(fresh);
-        sha.update(Amounts.encode(amount));
+        sha.update(content.encode());
         return Digest.read(sha.digest(), 0).w0();
     }
 

@@ -1,9 +1,9 @@
 package gavel.protocol.bid;
 
+import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
-import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Cluster;
@@ -12,6 +12,7 @@ import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -35,9 +36,34 @@ public record Sealer(Cluster cluster, Digest auction) {
      *
      * @param mark of its reference, or {@link Entries#NO_MARK}
      * @param amount empty in a withdrawal
+     * @param megawatts 0 in a withdrawal, and in a bid for a whole lot
      */
     public record Value(
-            Bidder bidder, int lot, Line line, Revision revision, long mark, Optional<Money> amount, Money deposit) {
+            Bidder bidder,
+            int lot,
+            Line line,
+            Revision revision,
+            long mark,
+            Optional<Money> amount,
+            Money deposit,
+            int megawatts) {
+        public Value {
+            if (megawatts < 0 || (megawatts > 0 && amount.isEmpty())) {
+                throw new IllegalArgumentException("only a bid has a quantity, which cannot be negative");
+            }
+        }
+
+        public Value(
+                Bidder bidder,
+                int lot,
+                Line line,
+                Revision revision,
+                long mark,
+                Optional<Money> amount,
+                Money deposit) {
+            this(bidder, lot, line, revision, mark, amount, deposit, 0);
+        }
+
         public static Value bid(
                 Bidder bidder, int lot, Line line, Revision revision, long mark, Money amount, Money deposit) {
             return new Value(bidder, lot, line, revision, mark, Optional.of(amount), deposit);
@@ -45,6 +71,10 @@ public record Sealer(Cluster cluster, Digest auction) {
 
         public static Value withdrawal(Bidder bidder, int lot, Line line, Revision revision, long mark) {
             return new Value(bidder, lot, line, revision, mark, Optional.empty(), Money.ZERO);
+        }
+
+        public Value withMegawatts(int quantity) {
+            return new Value(bidder, lot, line, revision, mark, amount, deposit, quantity);
         }
 
         @Override
@@ -66,26 +96,31 @@ public record Sealer(Cluster cluster, Digest auction) {
         return seal(values, true, random);
     }
 
-    /**
-     * Each entry's cents, exactly as validators will open them if its proof is valid. It is {@link Amounts#UNOPENABLE} for
-     * a withdrawal, a plain or write-only bid, and another key's or auction's entry. Signatures are not checked here.
-     */
+    /** The cents of what {@link #read} gives. */
     public long[] readBack(SigningKey key, Entries entries) {
+        return read(key, entries).stream().mapToLong(Content::cents).toArray();
+    }
+
+    /**
+     * What each entry hides, exactly as validators will open it if its proof is valid. It is {@link Content#NONE} for a
+     * withdrawal, a plain or write-only bid, and another key's or auction's entry. Signatures are not checked here.
+     */
+    public List<Content> read(SigningKey key, Entries entries) {
         KeySecrets secrets = new KeySecrets(key, auction);
         int[] bids =
                 IntStream.range(0, entries.count()).filter(entries::isSealed).toArray();
-        List<Optional<byte[]>> messages = Tdh2.reopen(
+        List<Optional<Element>> keys = Tdh2.reopen(
                 cluster.key(),
                 Arrays.stream(bids).mapToObj(entries::ciphertext).toList(),
                 Arrays.stream(bids)
-                        .mapToObj(i -> secrets.randomness(entries.bytes(), i * Entries.SIZE))
+                        .mapToObj(i -> secrets.randomness(entries.bytes(), i * entries.entrySize()))
                         .toList());
-        long[] cents = new long[entries.count()];
-        Arrays.fill(cents, Amounts.UNOPENABLE);
+        List<Content> contents = new ArrayList<>(Collections.nCopies(entries.count(), Content.NONE));
         for (int i = 0; i < bids.length; i++) {
-            cents[bids[i]] = messages.get(i).map(Amounts::decode).orElse(Amounts.UNOPENABLE);
+            int bid = bids[i];
+            keys.get(i).ifPresent(k -> contents.set(bid, entries.open(auction, bid, k)));
         }
-        return cents;
+        return contents;
     }
 
     /** Seals and signs plain bids, which are write-only. Many cost far less each. {@code random} must be secure. */
@@ -94,14 +129,17 @@ public record Sealer(Cluster cluster, Digest auction) {
         List<Unsealed> bids = new ArrayList<>();
         for (Draft draft : drafts) {
             int at = bids.size() * Entries.SIZE;
-            VerifyingKey key = draft.bidder().key().verifyingKey();
-            out.position(at);
-            draft.change()
-                    .ifPresentOrElse(
-                            change -> Entries.putHeader(
-                                    out, false, draft.lot(), key, draft.deposit(), change.dated(), change.original()),
-                            () -> Entries.putPlainHeader(out, draft.lot(), key, draft.deposit()));
-            bids.add(new Unsealed(at, draft.bidder().shard(), draft.amount(), Scalar.random(random)));
+            CurrentLayout.putHeader(
+                    out.position(at),
+                    false,
+                    draft.lot(),
+                    draft.change().map(change -> change.dated().value()).orElse(0L),
+                    draft.bidder().key().verifyingKey(),
+                    draft.deposit(),
+                    draft.change().map(Change::line).orElse(CurrentLayout.NO_LINE),
+                    Entries.NO_MARK);
+            bids.add(new Unsealed(
+                    at, draft.bidder().shard(), new Content(draft.amount().cents(), 0), Scalar.random(random)));
         }
         putCiphertexts(out.array(), bids, random);
         return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
@@ -110,7 +148,15 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** Withdraws a plain bid, which is on {@code lot}, with its earlier replacements. */
     public Entries withdrawal(Bidder bidder, int lot, Change change) {
         ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
-        Entries.putHeader(out, true, lot, bidder.key().verifyingKey(), Money.ZERO, change.dated(), change.original());
+        CurrentLayout.putHeader(
+                out,
+                true,
+                lot,
+                change.dated().value(),
+                bidder.key().verifyingKey(),
+                Money.ZERO,
+                change.line(),
+                Entries.NO_MARK);
         return sign(out.array(), List.of(bidder));
     }
 
@@ -122,18 +168,17 @@ public record Sealer(Cluster cluster, Digest auction) {
 
     /** Writes each bidder's signature into its otherwise complete entry in {@code bytes}. */
     public Entries sign(byte[] bytes, List<Bidder> bidders) {
+        int size = Entries.sizeIn(bytes);
         List<Digest> signed = new ArrayList<>();
         for (int i = 0; i < bidders.size(); i++) {
-            int at = i * Entries.SIZE;
+            int at = i * size;
             signed.add(Entries.signed(Entries.slot(auction, bidders.get(i).shard(), bytes, at), bytes, at));
         }
         List<Signature> signatures =
                 SigningKey.signAll(bidders.stream().map(Bidder::key).toList(), signed);
         for (int i = 0; i < bidders.size(); i++) {
             ByteBuffer.wrap(bytes)
-                    .put(
-                            i * Entries.SIZE + Entries.SIGNATURE_AT,
-                            signatures.get(i).bytes());
+                    .put((i + 1) * size - Signature.SIZE, signatures.get(i).bytes());
         }
         return new Entries(bytes);
     }
@@ -144,23 +189,23 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < values.size(); i++) {
             Value value = values.get(i);
             int at = i * Entries.SIZE;
-            Entries.putHeader(
+            CurrentLayout.putHeader(
                     out.position(at),
                     value.amount().isEmpty(),
                     value.lot(),
+                    value.revision().value(),
                     value.bidder().key().verifyingKey(),
                     value.deposit(),
-                    value.revision(),
-                    new Digest(value.line().high(), value.line().low(), 0, value.mark()));
+                    value.line(),
+                    value.mark());
+            Content content = new Content(value.amount().orElse(Money.ZERO).cents(), value.megawatts());
             KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
             byte[] fresh = new byte[Digest.SIZE];
             random.nextBytes(fresh);
-            out.putLong(
-                    at + Entries.SALT_AT,
-                    secrets.salt(out.array(), at, value.amount().orElse(Money.ZERO), fresh));
+            out.putLong(at + Entries.SALT_AT, secrets.salt(out.array(), at, content, fresh));
             if (value.amount().isPresent()) {
                 Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(out.array(), at);
-                bids.add(new Unsealed(at, value.bidder().shard(), value.amount().get(), r));
+                bids.add(new Unsealed(at, value.bidder().shard(), content, r));
             }
         }
         putCiphertexts(out.array(), bids, random);
@@ -168,17 +213,22 @@ public record Sealer(Cluster cluster, Digest auction) {
     }
 
     /** A bid whose header has been written at this offset. */
-    private record Unsealed(int at, int shard, Money amount, Scalar r) {}
+    private record Unsealed(int at, int shard, Content content, Scalar r) {}
 
     private void putCiphertexts(byte[] bytes, List<Unsealed> bids, RandomGenerator random) {
         ByteBuffer out = ByteBuffer.wrap(bytes);
         List<Ciphertext> sealed = Tdh2.seal(
                 cluster.key(),
-                bids.stream().map(bid -> Amounts.encode(bid.amount())).toList(),
                 bids.stream().map(Unsealed::r).toList(),
-                (i, u, body) -> {
+                (i, u, k) -> {
                     Unsealed bid = bids.get(i);
-                    out.put(bid.at() + Entries.U_AT, u.bytes()).put(bid.at() + Entries.BODY_AT, body);
+                    out.put(bid.at() + Entries.U_AT, u.bytes());
+                    return BidKey.derive(auction, bytes, bid.at(), k)
+                            .seal(bytes, bid.at(), bid.content().encode());
+                },
+                (i, _, body) -> {
+                    Unsealed bid = bids.get(i);
+                    out.put(bid.at() + Entries.BODY_AT, body);
                     return Labels.bid(Entries.slot(auction, bid.shard(), bytes, bid.at()));
                 },
                 random);

@@ -13,7 +13,8 @@ record Changes(Register register) {
 
     /** The slot of the bid as it was first sealed. */
     Digest original(int change) {
-        return register.entries(change).replaces(register.index(change)).orElseThrow();
+        return OldLayout.replaces(register.entries(change), register.index(change))
+                .orElseThrow();
     }
 
     boolean isAffirmation(int slot) {
@@ -26,6 +27,6 @@ record Changes(Register register) {
     }
 
     private Optional<Digest> affirms(int slot) {
-        return register.entries(slot).affirms(register.index(slot));
+        return OldLayout.affirms(register.entries(slot), register.index(slot));
     }
 }

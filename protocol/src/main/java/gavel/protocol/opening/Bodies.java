@@ -1,10 +1,9 @@
 package gavel.protocol.opening;
 
 import gavel.crypto.group.Element;
-import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Elements;
-import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Content;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -13,34 +12,25 @@ import java.util.function.IntFunction;
 public final class Bodies {
     private final Openable openable;
     private final Elements u;
-    private final byte[] bodies;
+    private final IntFunction<Sealed> sealed;
 
-    /** {@code sealed} gives the ciphertext at each openable position. */
-    public Bodies(Openable openable, IntFunction<Ciphertext> sealed) {
+    /** {@code sealed} gives what is at each openable position. */
+    public Bodies(Openable openable, IntFunction<Sealed> sealed) {
         ByteBuffer firsts = ByteBuffer.allocate(openable.count() * Element.SIZE);
-        ByteBuffer masked = ByteBuffer.allocate(openable.count() * Amounts.SIZE);
         for (int position : openable.positions()) {
-            Ciphertext ciphertext = sealed.apply(position);
-            firsts.put(ciphertext.u().bytes());
-            masked.put(ciphertext.body());
+            firsts.put(sealed.apply(position).ciphertext().u().bytes());
         }
         this.openable = openable;
         this.u = new Elements(firsts.array());
-        this.bodies = masked.array();
-    }
-
-    private Bodies(Openable openable, Elements u, byte[] bodies) {
-        this.openable = openable;
-        this.u = u;
-        this.bodies = bodies;
+        this.sealed = sealed;
     }
 
     Bodies followedBy(Bodies more) {
-        byte[] both = ByteBuffer.allocate(bodies.length + more.bodies.length)
-                .put(bodies)
-                .put(more.bodies)
-                .array();
-        return new Bodies(openable.followedBy(more.openable), u.followedBy(more.u), both);
+        int size = openable.size();
+        IntFunction<Sealed> first = sealed;
+        IntFunction<Sealed> second = more.sealed;
+        return new Bodies(
+                openable.followedBy(more.openable), at -> at < size ? first.apply(at) : second.apply(at - size));
     }
 
     public Openable openable() {
@@ -52,14 +42,18 @@ public final class Bodies {
         return u;
     }
 
-    /** The cents at each position, or {@link Amounts#UNOPENABLE}, given the verified K of each openable ciphertext. */
+    /**
+     * The cents at each position, or {@link Amounts#UNOPENABLE}, and after those the megawatts at each, given the verified
+     * K of each openable ciphertext.
+     */
     public long[] amounts(Elements keys) {
-        long[] amounts = new long[openable.size()];
-        Arrays.fill(amounts, Amounts.UNOPENABLE);
+        long[] amounts = new long[2 * openable.size()];
+        Arrays.fill(amounts, 0, openable.size(), Amounts.UNOPENABLE);
         int[] positions = openable.positions();
         for (int i = 0; i < positions.length; i++) {
-            byte[] body = Arrays.copyOfRange(bodies, i * Amounts.SIZE, (i + 1) * Amounts.SIZE);
-            amounts[positions[i]] = Amounts.decode(Tdh2.unmask(u.get(i), keys.get(i), body));
+            Content content = sealed.apply(positions[i]).open(keys.get(i));
+            amounts[positions[i]] = content.cents();
+            amounts[openable.size() + positions[i]] = content.megawatts();
         }
         return amounts;
     }

@@ -29,7 +29,7 @@ public final class Chunk {
     static final class Builder {
         private final Digest auction;
         private final List<Digest> labels = new ArrayList<>();
-        private final List<Ciphertext> sealed = new ArrayList<>();
+        private final List<Sealed> sealed = new ArrayList<>();
         private final List<Integer> positions = new ArrayList<>();
         private int size;
 
@@ -39,23 +39,28 @@ public final class Chunk {
 
         void entry(Entries entries, int index, int shard, boolean wellSigned) {
             if (wellSigned && entries.isSealed(index)) {
-                add(Labels.bid(entries.slot(auction, shard, index)), entries.ciphertext(index));
+                add(Labels.bid(entries.slot(auction, shard, index)), new Sealed.Bid(auction, entries, index));
             }
             size++;
         }
 
         void reserve(int lot, Ciphertext reserve) {
             if (reserve.body().length == Amounts.SIZE) {
-                add(Labels.reserve(auction, lot), reserve);
+                add(Labels.reserve(auction, lot), new Sealed.Reserve(reserve));
             }
             size++;
         }
 
         Chunk check(Cluster cluster) {
-            return new Chunk(this, Tdh2.check(cluster.key(), labels, sealed));
+            return new Chunk(
+                    this,
+                    Tdh2.check(
+                            cluster.key(),
+                            labels,
+                            sealed.stream().map(Sealed::ciphertext).toList()));
         }
 
-        private void add(Digest label, Ciphertext ciphertext) {
+        private void add(Digest label, Sealed ciphertext) {
             labels.add(label);
             sealed.add(ciphertext);
             positions.add(size);
@@ -131,7 +136,7 @@ public final class Chunk {
         return bodies;
     }
 
-    /** The cents at each position, or {@link Amounts#UNOPENABLE}, given the verified K of each valid ciphertext. */
+    /** See {@link Bodies#amounts}. */
     public long[] amounts(Elements keys) {
         return bodies.amounts(keys);
     }

@@ -9,6 +9,7 @@ import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.Cluster;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +63,9 @@ public record LotShares(Sealed sealed, ProvedShares shares) {
                 new Quorum(cluster.key(), all.stream().map(LotShares::validator).toList());
         Chunk chunk = all.getFirst().sealed.check(cluster);
         List<Points> shares = all.stream().map(one -> one.verifiedPoints(chunk)).toList();
-        return chunk.amounts(Elements.of(quorum.combine(shares)));
+        return Arrays.copyOf(
+                chunk.amounts(Elements.of(quorum.combine(shares))),
+                chunk.bodies().openable().size());
     }
 
     private Points verifiedPoints(Chunk chunk) {

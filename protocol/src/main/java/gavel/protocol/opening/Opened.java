@@ -6,8 +6,6 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
-import java.nio.LongBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,24 +21,46 @@ public final class Opened {
     private static final long[] NONE = {};
 
     private final Map<LaneId, long[]> lanes;
+    private final Map<LaneId, int[]> megawatts;
     private final long[] reserves;
 
-    public Opened(Map<LaneId, long[]> lanes, long[] reserves) {
+    public Opened(Map<LaneId, long[]> lanes, Map<LaneId, int[]> megawatts, long[] reserves) {
         this.lanes = Map.copyOf(lanes);
+        this.megawatts = Map.copyOf(megawatts);
         this.reserves = reserves;
     }
 
-    /** Joins the amounts of every chunk. */
+    /** Of bids that have no quantity. */
+    public Opened(Map<LaneId, long[]> lanes, long[] reserves) {
+        this(
+                lanes,
+                lanes.entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, lane -> new int[lane.getValue().length])),
+                reserves);
+    }
+
+    /** Joins the {@link Bodies#amounts amounts} of every chunk. */
     public static Opened of(SortedMap<ChunkId, long[]> chunks) {
-        Map<LaneId, List<long[]>> lanes = new HashMap<>();
-        List<long[]> reserves = new ArrayList<>();
-        chunks.forEach((id, amounts) -> id.lane()
-                .map(lane -> lanes.computeIfAbsent(lane, _ -> new ArrayList<>()))
-                .orElse(reserves)
-                .add(amounts));
-        return new Opened(
-                lanes.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, lane -> join(lane.getValue()))),
-                join(reserves));
+        Map<Optional<LaneId>, Integer> lengths = new HashMap<>();
+        chunks.forEach((id, amounts) -> lengths.put(id.lane(), id.start() + amounts.length / 2));
+        Map<LaneId, long[]> cents = new HashMap<>();
+        Map<LaneId, int[]> megawatts = new HashMap<>();
+        long[] reserves = new long[lengths.getOrDefault(Optional.<LaneId>empty(), 0)];
+        chunks.forEach((id, amounts) -> {
+            int size = amounts.length / 2;
+            int length = lengths.getOrDefault(id.lane(), 0);
+            long[] into = id.lane()
+                    .map(lane -> cents.computeIfAbsent(lane, _ -> new long[length]))
+                    .orElse(reserves);
+            System.arraycopy(amounts, 0, into, id.start(), size);
+            id.lane().ifPresent(lane -> {
+                int[] ofLane = megawatts.computeIfAbsent(lane, _ -> new int[length]);
+                for (int i = 0; i < size; i++) {
+                    ofLane[id.start() + i] = (int) amounts[size + i];
+                }
+            });
+        });
+        return new Opened(cents, megawatts, reserves);
     }
 
     /**
@@ -89,15 +109,13 @@ public final class Opened {
         return lanes.getOrDefault(lane, NONE);
     }
 
+    /** By position in the lane. It is 0 where a bid has no quantity or no amount. */
+    public int[] megawatts(LaneId lane) {
+        return megawatts.getOrDefault(lane, new int[0]);
+    }
+
     /** By lot. Only shard 0 has them. */
     public long[] reserves() {
         return reserves;
-    }
-
-    private static long[] join(List<long[]> parts) {
-        LongBuffer all =
-                LongBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
-        parts.forEach(all::put);
-        return all.array();
     }
 }

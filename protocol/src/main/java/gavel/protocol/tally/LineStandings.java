@@ -21,7 +21,7 @@ final class LineStandings extends Standings {
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));
-        cut.retired().forEach(slot -> setIfWellSigned(slot, Standing.VOID));
+
         accountKeys().forEach(key -> {
             switch (auction.bidders().status(cut.keyWithNumber(key))) {
                 case ADMITTED -> fund(key);

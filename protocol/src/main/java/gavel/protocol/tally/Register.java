@@ -6,6 +6,7 @@ import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.legacy.OldLayout;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -182,7 +183,7 @@ public final class Register {
         return withdrawals.stream();
     }
 
-    /** See {@link Entries#isRetired}. */
+    /** See {@link OldLayout#isIrregular}. */
     public boolean isRetired(int number) {
         return retired.get(number);
     }
@@ -277,7 +278,7 @@ public final class Register {
         if (entries.isWithdrawal(index)) {
             withdrawals.set(number);
         }
-        if (entries.isRetired(index)) {
+        if (OldLayout.isIrregular(entries, index)) {
             retired.set(number);
         }
     }

@@ -1,21 +1,22 @@
 package gavel.protocol.bid;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 
-/** Writes a header in any form that a release has taken, which {@link Sealer} no longer does. */
+/** Writes headers with no ciphertext behind them. */
 public final class AnyHeader {
     private AnyHeader() {}
 
     /**
-     * Writes the bytes up to {@link Entries#U_AT}.
+     * Writes a header of the old layout.
      *
      * @param unsealed it is a withdrawal or an affirmation
-     * @param names a line with its salt and mark, a slot, or zero
+     * @param names a slot, or zero
      * @param revision a date from {@link Revision#LEAST} on, and below that a count or 0
      */
-    public static void put(
+    public static void putOld(
             ByteBuffer out,
             boolean unsealed,
             int lot,
@@ -34,5 +35,18 @@ public final class AnyHeader {
         out.put(key.bytes())
                 .putLong(dated ? revision << 54 | depositCents : depositCents)
                 .put(names.bytes());
+    }
+
+    /** @param names starts with the line, or is zero in a plain bid */
+    public static void put(
+            ByteBuffer out,
+            boolean withdrawal,
+            int lot,
+            VerifyingKey key,
+            long depositCents,
+            Digest names,
+            long revision) {
+        CurrentLayout.putHeader(
+                out, withdrawal, lot, revision, key, new Money(depositCents), Line.startOf(names), names.w3());
     }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -58,6 +60,25 @@ class SealerTest {
                 .withMessageContaining("without a date");
         Entries dated = sealer.withdrawal(anna, 0, Change.first(slot).at(0));
         assertThat(dated.line(0, dated.slot(MONDAY, 0, 0))).isEqualTo(Line.startOf(slot));
+    }
+
+    @Test
+    void aQuantityIsSealedWithItsPriceAndGetsAnROfItsOwn() {
+        Entries one = sealer.seal(List.of(bid(anna, 190).withMegawatts(70)), new Random(7));
+        Entries other = sealer.seal(List.of(bid(anna, 190).withMegawatts(Integer.MAX_VALUE)), new Random(7));
+        assertThat(sealer.read(anna.key(), Entries.concat(List.of(one, other))))
+                .containsExactly(new Content(190, 70), new Content(190, Integer.MAX_VALUE));
+        assertThat(one.ciphertext(0).u()).isNotEqualTo(other.ciphertext(0).u());
+    }
+
+    @Test
+    void twoWriteOnlyBidsWithOneRHaveTwoMasks() {
+        Ciphertext one =
+                sealer.sealWriteOnly(List.of(bid(anna, 190)), new Random(7)).ciphertext(0);
+        Ciphertext other =
+                sealer.sealWriteOnly(List.of(bid(anna, 50)), new Random(7)).ciphertext(0);
+        assertThat(one.u()).isEqualTo(other.u());
+        assertThat(Arrays.copyOfRange(one.body(), 16, 32)).isNotEqualTo(Arrays.copyOfRange(other.body(), 16, 32));
     }
 
     @Test
@@ -125,7 +146,7 @@ class SealerTest {
                             65_535, line, new Precedence(revision, false, slot), NONE, deposit.cents()));
             assertThat(entry.mark(0)).isEqualTo(-3);
             assertThat(entry.key(0)).isEqualTo(anna.key().verifyingKey());
-            assertThat(entry.isRetired(0)).isFalse();
+            assertThat(entry.isOld()).isFalse();
         }
     }
 

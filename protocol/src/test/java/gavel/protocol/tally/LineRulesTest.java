@@ -189,17 +189,6 @@ class LineRulesTest {
     }
 
     @Test
-    void aRetiredFormIsVoidAndChangesNothing() {
-        Entry plain = new Entry(0, 0, 100, 19, Optional.empty(), 0, false, true, MadeUpDay.slot(random));
-        Entry undated = onLine(0, plain.slot(), 0, 100, 30, MadeUpDay.slot(random));
-        Entry counted = onLine(0, plain.slot(), 1, 100, 30, MadeUpDay.slot(random));
-        Entry affirmation = onLine(0, plain.slot(), Revision.LEAST, 100, 30, MadeUpDay.slot(random))
-                .affirming(counted);
-        assertThat(statuses(undated, counted, affirmation, plain))
-                .containsExactly(Status.VOID, Status.VOID, Status.VOID, Status.WON);
-    }
-
-    @Test
     void aRevokedKeysEntriesOverrideNothingTakeNothingLendNoRankAndShowNoAmount() {
         List<RevealedRow> rows = new MadeUpDay(1, LOTS, FUNDS)
                 .revoke(0)
@@ -256,8 +245,8 @@ class LineRulesTest {
 
     private static Entry follower(Entry other, Digest names, Entry fresh, SplittableRandom dice) {
         boolean withdrawal = dice.nextInt(6) == 0;
-        long revision = dice.nextInt(12) == 0 ? dice.nextInt(2) : REVISIONS[dice.nextInt(REVISIONS.length)];
-        Entry entry = new Entry(
+        long revision = REVISIONS[dice.nextInt(REVISIONS.length)];
+        return new Entry(
                 (dice.nextInt(9) == 0 ? fresh : other).account(),
                 (dice.nextInt(9) == 0 ? fresh : other).lot(),
                 withdrawal ? 0 : (dice.nextInt(4) == 0 ? fresh : other).deposit(),
@@ -267,7 +256,6 @@ class LineRulesTest {
                 withdrawal,
                 fresh.signed(),
                 fresh.slot());
-        return revision >= Revision.LEAST && dice.nextInt(20) == 0 ? entry.affirming(other) : entry;
     }
 
     private Entry bid(int account, int line, int ms, long deposit, long amount) {

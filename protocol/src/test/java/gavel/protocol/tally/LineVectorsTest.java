@@ -59,6 +59,7 @@ class LineVectorsTest {
             byte[] mark,
             Optional<Money> amount,
             Money deposit,
+            int megawatts,
             boolean writeOnly,
             byte[] random,
             Digest slot,
@@ -135,8 +136,10 @@ class LineVectorsTest {
     private Sealed sealed(
             int lot, Line line, Revision revision, String reference, Optional<Money> amount, boolean writeOnly) {
         Money deposit = amount.isPresent() ? DEPOSIT : Money.ZERO;
+        int megawatts = amount.isPresent() && !reference.isEmpty() ? 673 : 0;
         long mark = secrets.mark(lot, reference);
-        List<Sealer.Value> value = List.of(new Sealer.Value(bidder, lot, line, revision, mark, amount, deposit));
+        List<Sealer.Value> value =
+                List.of(new Sealer.Value(bidder, lot, line, revision, mark, amount, deposit, megawatts));
         long seed = revision.value() + line.low();
         byte[] random = new byte[32 + (writeOnly ? 64 : 0) + (amount.isPresent() ? 64 : 0)];
         new Random(seed).nextBytes(random);
@@ -150,6 +153,7 @@ class LineVectorsTest {
                 Wire.encode(mark),
                 amount,
                 deposit,
+                megawatts,
                 writeOnly,
                 random,
                 entry.slot(auction, bidder.shard(), 0),

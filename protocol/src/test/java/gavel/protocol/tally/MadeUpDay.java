@@ -23,6 +23,7 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.legacy.OldLayout;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
@@ -206,7 +207,7 @@ final class MadeUpDay {
                     List.of());
             tips.put(lane, header);
             stampNs += lanes == 1 ? 1 : random.nextInt(2);
-            batches.add(batch(header, stampNs, run));
+            batches.add(batch(header, stampNs, run, release != Release.CURRENT));
             for (int i = 0; i < run.size(); i++) {
                 amounts.computeIfAbsent(lane, _ -> LongStream.builder())
                         .add(run.get(i).amount());
@@ -330,21 +331,23 @@ final class MadeUpDay {
         return VerifyingKey.fromBytes(slot(new SplittableRandom(account)).bytes());
     }
 
-    static CheckedBatch batch(BatchHeader header, long stampNs, List<Entry> run) {
-        ByteBuffer bytes = ByteBuffer.allocate(run.size() * Entries.SIZE);
+    static CheckedBatch batch(BatchHeader header, long stampNs, List<Entry> run, boolean old) {
+        int size = old ? OldLayout.SIZE : Entries.SIZE;
+        ByteBuffer bytes = ByteBuffer.allocate(run.size() * size);
         byte[] slots = new byte[run.size() * Digest.SIZE];
         BitSet signed = new BitSet();
         for (int i = 0; i < run.size(); i++) {
             Entry entry = run.get(i);
-            AnyHeader.put(
-                    bytes.position(i * Entries.SIZE),
-                    entry.withdrawal() || entry.affirms().isPresent(),
-                    entry.lot(),
-                    key(entry.account()),
-                    entry.deposit(),
-                    entry.replaces().orElse(Digest.ZERO),
-                    entry.revision());
-            entry.affirms().ifPresent(bid -> bytes.put(bid.bytes()));
+            boolean unsealed = entry.withdrawal() || entry.affirms().isPresent();
+            VerifyingKey key = key(entry.account());
+            Digest names = entry.replaces().orElse(Digest.ZERO);
+            bytes.position(i * size);
+            if (old) {
+                AnyHeader.putOld(bytes, unsealed, entry.lot(), key, entry.deposit(), names, entry.revision());
+                entry.affirms().ifPresent(bid -> bytes.put(bid.bytes()));
+            } else {
+                AnyHeader.put(bytes, unsealed, entry.lot(), key, entry.deposit(), names, entry.revision());
+            }
             entry.slot().write(slots, i * Digest.SIZE);
             signed.set(i, entry.signed());
         }

@@ -2,7 +2,6 @@ package gavel.protocol.tally;
 
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
-import gavel.protocol.bid.Revision;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.tally.MadeUpDay.Entry;
 import gavel.protocol.tally.MadeUpDay.Ranked;
@@ -145,9 +144,7 @@ final class NaiveLines implements MadeUpDay.Model {
     }
 
     private boolean isOnALine(Entry entry) {
-        boolean retired =
-                entry.affirms().isPresent() || (entry.replaces().isPresent() && entry.revision() < Revision.LEAST);
-        return wellSigned(entry) && bar(entry).isEmpty() && !retired;
+        return wellSigned(entry) && bar(entry).isEmpty();
     }
 
     private Optional<Status> bar(Entry entry) {

@@ -64,7 +64,11 @@ class RegisterSizeTest {
 
     @Test
     void norWhileTheFundsOfAnOverdrawnAccountAreJudged() {
-        Register register = register(1, Stream.generate(() -> entry(0, 0, true)).limit(ENTRIES));
+        List<Entry> changes =
+                Stream.generate(() -> entry(0, 0, true)).limit(ENTRIES).toList();
+        MadeUpDay old = new MadeUpDay(1, 1, new long[] {1}, MadeUpDay.Release.V3);
+        Register register = new Register(1, 7)
+                .add(old.cut(0, changes, 3, 1_000, random, _ -> {}).batches());
         assertThat(objectsIn(new LeastDeposits(register, register.slotsOfKey(0))))
                 .isLessThan(ENTRIES / 10);
     }
@@ -82,7 +86,7 @@ class RegisterSizeTest {
                 1,
                 1,
                 isChange ? Optional.of(MadeUpDay.slot(random)) : Optional.empty(),
-                0,
+                isChange ? Revision.LEAST : 0,
                 false,
                 true,
                 MadeUpDay.slot(random));

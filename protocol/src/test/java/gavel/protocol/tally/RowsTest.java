@@ -114,7 +114,7 @@ class RowsTest {
                 Digest.ZERO,
                 BatchHeader.NO_AIM,
                 List.of());
-        return MadeUpDay.batch(header, stampNs, List.of(entry));
+        return MadeUpDay.batch(header, stampNs, List.of(entry), false);
     }
 
     private Entry bid(int account, long deposit, long amount) {

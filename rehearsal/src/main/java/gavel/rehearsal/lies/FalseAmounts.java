@@ -22,7 +22,7 @@ record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
     }
 
     private void announce(OpeningMessage.OfChunk about, Testimony testimony) {
-        long[] amounts = new long[testimony.openable().size()];
+        long[] amounts = new long[2 * testimony.openable().size()];
         Arrays.fill(amounts, 1);
         Cents cents = Cents.of(amounts);
         List<Endorsement> witnesses = new ArrayList<>(

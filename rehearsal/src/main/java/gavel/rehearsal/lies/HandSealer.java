@@ -2,13 +2,12 @@ package gavel.rehearsal.lies;
 
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Tdh2;
-import gavel.protocol.Money;
-import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Labels;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
-import gavel.wire.Digest;
+import gavel.protocol.legacy.OldLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -16,11 +15,10 @@ import java.util.random.RandomGenerator;
 
 /** Makes well-signed entries that the client library never would. Each starts from the header of a true one. */
 public record HandSealer(Sealer sealer, Bidder bidder, RandomGenerator random) {
-    private static final byte COUNTED_FORMAT = 2;
 
     /** With a valid proof, and a body that does not decrypt. */
     public Entries unopenable(Entries bid) {
-        byte[] noise = new byte[Amounts.SIZE];
+        byte[] noise = new byte[Content.SIZE];
         random.nextBytes(noise);
         return seal(header(bid), noise);
     }
@@ -35,21 +33,14 @@ public record HandSealer(Sealer sealer, Bidder bidder, RandomGenerator random) {
         return sign(bytes);
     }
 
-    /** A replacement as releases before 4.0.0 took them: with a count for its revision, or with none if that is 0. */
-    public Entries undatedChange(Entries plainBid, Digest original, int count, Money amount) {
-        byte[] bytes = header(plainBid);
-        original.write(bytes, Entries.LINE_AT);
-        if (count > 0) {
-            ByteBuffer.wrap(bytes).put(0, COUNTED_FORMAT).putChar(Entries.LOT_AT, (char) count);
-        }
-        return seal(bytes, Amounts.encode(amount));
-    }
-
-    /** What those releases sent for an unchanged price: a dated withdrawal with a slot in place of a ciphertext. */
-    public Entries affirmation(Entries withdrawal, Digest affirmed) {
-        byte[] bytes = header(withdrawal);
-        affirmed.write(bytes, Entries.U_AT);
-        return sign(bytes);
+    /** A bid on the same lot as a release before 4.0.0 laid it out. No validator looks as far as its ciphertext. */
+    public Entries inOldLayout(Entries bid) {
+        ByteBuffer out = ByteBuffer.allocate(OldLayout.SIZE)
+                .put(new byte[] {1, 1})
+                .putInt(bid.lot(0))
+                .put(bidder.key().verifyingKey().bytes())
+                .putLong(OldLayout.U_AT, random.nextLong());
+        return sign(out.array());
     }
 
     /** An entry's worth of bytes, all zero after the header. */

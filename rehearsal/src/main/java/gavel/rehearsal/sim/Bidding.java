@@ -68,17 +68,23 @@ final class Bidding implements SimulatedClient.Front {
             int ofShard = shard;
             List<Machine> doors = fleet.inShard(shard);
             List<Machine> favourites = dice.some(doors, dice.between(1, 7));
-            List<Bid> bids = dice.some(
-                    sale.bids().stream().filter(bid -> bid.shard() == ofShard).toList(), Integer.MAX_VALUE);
+            List<Bid> all =
+                    sale.bids().stream().filter(bid -> bid.shard() == ofShard).toList();
+            List<Bid> bids =
+                    dice.some(all.stream().filter(bid -> !bid.isRetired()).toList(), Integer.MAX_VALUE);
             if (!bids.isEmpty()) {
                 // So early that voters may lose their disks, and be offered its rival, before the close.
                 agenda.at(sale.closesAtNs() - 2600 * MS, () -> smuggle(bids.subList(0, 1), doors));
             }
-            for (Bid retired : bids.stream().filter(Bid::isRetired).limit(1).toList()) {
+            for (Bid retired : all.stream().filter(Bid::isRetired).toList()) {
+                agenda.at(sale.closesAtNs() - dice.spanNs(40, 1800), () -> {
+                    auction.sent(retired);
+                    submit(List.of(retired), dice.pick(favourites));
+                });
+            }
+            for (Bid retired : all.stream().filter(Bid::isRetired).limit(1).toList()) {
                 // It ends the lane that it is in, so it goes late, and to the last liar rather than the first.
-                agenda.at(
-                        sale.closesAtNs() - dice.spanNs(50, 1000),
-                        () -> giveToALiar(List.of(retired), doors.reversed()));
+                agenda.at(sale.closesAtNs() - dice.spanNs(50, 1000), () -> smuggle(List.of(retired), doors.reversed()));
             }
             SimulatedClient client = new SimulatedClient(cluster, sale, doors, this, agenda, dice.fork());
             int widest = dice.pick(List.of(3, 8, 8, 40));
@@ -158,13 +164,6 @@ final class Bidding implements SimulatedClient.Front {
 
     /** A liar takes what an honest validator would refuse. */
     private void smuggle(List<Bid> bids, List<Machine> doors) {
-        List<Bid> current = bids.stream().filter(bid -> !bid.isRetired()).toList();
-        if (!current.isEmpty()) {
-            giveToALiar(current, doors);
-        }
-    }
-
-    private void giveToALiar(List<Bid> bids, List<Machine> doors) {
         doors.stream()
                 .filter(machine -> fleet.liar(machine).isPresent())
                 .findFirst()

@@ -8,11 +8,11 @@ import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.crypto.tdh2.Quorum;
 import gavel.crypto.tdh2.SealedScalar;
-import gavel.crypto.tdh2.Tdh2;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.opening.Blind;
+import gavel.protocol.opening.Sealed;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,14 +44,15 @@ record Coalition(
     }
 
     /** Each amount that it can open. The zeros in a plaintext tell it which key is right. */
-    List<Money> open(List<Ciphertext> targets) {
+    List<Money> open(List<Sealed> targets) {
         Map<Integer, List<Scalar>> known =
                 outsiders().parallel().collect(Collectors.toMap(outsider -> outsider, this::openBlinds));
         return targets.stream()
                 .flatMap(target -> Stream.concat(
                                 heard.values().stream().flatMap(List::stream),
-                                outsiders().flatMap(outsider -> keys(target, outsider, known.get(outsider))))
-                        .flatMap(k -> Amounts.money(Amounts.decode(unmask(target, k))).stream())
+                                outsiders()
+                                        .flatMap(outsider -> keys(target.ciphertext(), outsider, known.get(outsider))))
+                        .flatMap(k -> Amounts.money(target.open(k).cents()).stream())
                         .limit(1))
                 .toList();
     }
@@ -102,10 +103,6 @@ record Coalition(
     /** The target's u times the scalar, once for each of {@code like}. */
     private static Points times(Ciphertext target, Scalar scalar, Points like) {
         return GROUP.decode(target.u().bytes()).multiply(scalar).select(new int[like.size()]);
-    }
-
-    private static byte[] unmask(Ciphertext target, Element k) {
-        return Tdh2.unmask(target.u(), k, target.body());
     }
 
     private static <T> List<T> plus(Stream<T> first, T last) {

@@ -35,6 +35,7 @@ import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.LotShares;
+import gavel.protocol.opening.Sealed;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.rehearsal.cluster.Folders;
@@ -89,6 +90,7 @@ class SecrecyTest {
     private Digest auction;
     private Ciphertext bid;
     private Ciphertext reserve;
+    private List<Sealed> targets;
     /** The victim's bid under the accomplice's account, not yet signed. */
     private byte[] copy;
 
@@ -119,7 +121,7 @@ class SecrecyTest {
 
         net.setClockAhead(FOURTEENTH, UNTIL_THE_CLOSE);
         net.client.reader().result(auction).join();
-        assertThat(coalition().open(List.of(bid, reserve))).containsExactly(BID, RESERVE);
+        assertThat(coalition().open(targets)).containsExactly(BID, RESERVE);
         Patience.await("shares from the API", () -> apiShares(FOURTEENTH).isPresent());
         net.client.reader().resultFrom(SIZE, auction).join();
         assertThat(apiShares(SIZE))
@@ -165,6 +167,7 @@ class SecrecyTest {
                                 Money.ZERO))
                         .toList());
         bid = bids.ciphertext(0);
+        targets = List.of(new Sealed.Bid(auction, bids, 0), new Sealed.Reserve(reserve));
         copy = bids.only(0).bytes();
         accomplice.key().verifyingKey().write(copy, Entries.KEY_AT);
         Patience.await("both chunks to be combined", () -> proved().count() >= 2);
@@ -174,7 +177,7 @@ class SecrecyTest {
     private void assertEachKindOfFourteenthShareWouldOpen() {
         Coalition coalition = coalition();
         KeyShare share = net.share(FOURTEENTH);
-        List<Ciphertext> targets = List.of(bid, reserve);
+
         List<Ciphertext> firstCopies = coalition.blinds().stream()
                 .map(List::getFirst)
                 .map(Blind::sealed)
@@ -183,7 +186,7 @@ class SecrecyTest {
                 .map(List::getLast)
                 .map(Blind::sealed)
                 .toList();
-        for (List<Ciphertext> shared : List.of(targets, firstCopies, lastCopies)) {
+        for (List<Ciphertext> shared : List.of(List.of(bid, reserve), firstCopies, lastCopies)) {
             Points u =
                     Group.standard().decode(shared.stream().map(Ciphertext::u).toList());
             assertThat(coalition
@@ -331,7 +334,7 @@ class SecrecyTest {
     }
 
     private void assertSealed(String how) {
-        assertThat(coalition().open(List.of(bid, reserve))).as("opened " + how).isEmpty();
+        assertThat(coalition().open(targets)).as("opened " + how).isEmpty();
     }
 
     /** The folder has every validator's data and traffic, and the honest ones' logs. */

@@ -175,19 +175,18 @@ class RefusalsTest implements Machine.Operator {
         assertThat(send(1, day, original)).isEqualTo("receipt");
         withhold(BiddingMessage.class);
         assertThat(send(1, day, value(lineOf(day, original), now(), 70))).isEqualTo("receipt");
-        List<Entries> retired = retiredChangesOf(original);
+        Entries change = inOldLayout(original);
 
         for (long waitNs : List.of(0L, 56 * SECOND)) {
             run(waitNs);
-            for (Entries change : retired) {
-                assertThat(send(1, day, change)).isEqualTo("outdated_entry");
-                assertThat(send(LAST, day, change)).isEqualTo("outdated_entry");
-            }
+
+            assertThat(send(1, day, change)).isEqualTo("outdated_entry");
+            assertThat(send(LAST, day, change)).isEqualTo("outdated_entry");
         }
     }
 
     @Test
-    void ofADatedChangeAndACountedOneThatArriveTogetherOnlyTheDatedOneGetsAReceipt() {
+    void ofADatedChangeAndAnOldEntryThatArriveTogetherOnlyTheDatedOneGetsAReceipt() {
         Entries original = plainBid();
         assertThat(send(1, day, original)).isEqualTo("receipt");
         Entries dated = value(lineOf(day, original), now(), 70);
@@ -195,7 +194,7 @@ class RefusalsTest implements Machine.Operator {
         List<Answers> replies = new ArrayList<>();
 
         machines.getLast().call(it -> it.submit(day.auction(), dated, new Sender(1, true), replies::add));
-        assertThat(send(1, day, retiredChangesOf(original).get(1))).isEqualTo("outdated_entry");
+        assertThat(send(1, day, inOldLayout(original))).isEqualTo("outdated_entry");
         run(SECOND);
 
         assertThat(word(replies.getFirst())).isEqualTo("receipt");
@@ -441,13 +440,8 @@ class RefusalsTest implements Machine.Operator {
         return sealer.seal(List.of(Value.withdrawal(anna, 0, line, revision, Entries.NO_MARK)), dice);
     }
 
-    /** An undated change, a counted one and an affirmation. */
-    private List<Entries> retiredChangesOf(Entries original) {
-        HandSealer hand = new HandSealer(day, anna, dice);
-        return List.of(
-                hand.undatedChange(plainBid(), slot(day, original), 0, Money.ZERO),
-                hand.undatedChange(plainBid(), slot(day, original), 2, Money.ZERO),
-                hand.affirmation(withdrawal(day, lineOf(day, original), now()), slot(day, original)));
+    private Entries inOldLayout(Entries bid) {
+        return new HandSealer(day, anna, dice).inOldLayout(bid);
     }
 
     /** Runs the day to its result. */

@@ -12,7 +12,7 @@ import gavel.wire.Digest;
  * @param signed whether its signature verifies under the key in it
  * @param proved whether its ciphertext was sealed for this very slot
  * @param cents what it opens to, or {@link Amounts#UNOPENABLE}
- * @param revision 0 in a plain bid, or {@link #RETIRED}
+ * @param revision 0 in a plain bid
  */
 public record Bid(
         Digest auction,
@@ -23,11 +23,9 @@ public record Bid(
         long cents,
         Line line,
         long revision) {
-    /** In place of the revision of an affirmation, or of a change with no date. */
-    public static final long RETIRED = -1;
 
     public boolean isRetired() {
-        return revision == RETIRED;
+        return entry.isOld();
     }
 
     public Digest slot() {
@@ -41,7 +39,7 @@ public record Bid(
     /** The same slot under a signature that does not verify. */
     public Bid withBrokenSignature() {
         byte[] bytes = entry.bytes().clone();
-        bytes[Entries.SIGNATURE_AT + 40]++;
+        bytes[bytes.length - 24]++;
         return new Bid(auction, shard, new Entries(bytes), false, proved, cents, line, revision);
     }
 

@@ -102,7 +102,7 @@ final class Drafting {
                         hand.copying(seal(value), market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)),
                         false);
             case 4 -> addReplay(bidder);
-            case 5 -> addRetired(hand, old);
+            case 5 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, old.line(), 0);
             default -> add(value, hand.unopenable(seal(value)), true);
         }
     }
@@ -139,21 +139,6 @@ final class Drafting {
                     old.line(),
                     old.revision()));
             bidders.add(bidder);
-        }
-    }
-
-    /** What a client of a release before 4.0.0 would send to change that bid. */
-    private void addRetired(HandSealer hand, Bid old) {
-        Bidder bidder = hand.bidder();
-        if (dice.chance(0.4)) {
-            Entries withdrawal =
-                    seal(Value.withdrawal(bidder, old.entry().lot(0), old.line(), revision(), Entries.NO_MARK));
-            add(bidder, hand.affirmation(withdrawal, old.slot()), false, Amounts.UNOPENABLE, old.line(), Bid.RETIRED);
-        } else {
-            Draft draft = plain(bidder);
-            Entries entry =
-                    hand.undatedChange(sealer.bids(List.of(draft), dice), old.slot(), dice.nextInt(3), draft.amount());
-            add(bidder, entry, true, draft.amount().cents(), old.line(), Bid.RETIRED);
         }
     }
 
