@@ -1,5 +1,9 @@
 package gavel.client;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import gavel.protocol.market.Delivery;
+import gavel.protocol.market.Product;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
@@ -27,16 +31,13 @@ public final class Imports {
             List.of(),
             row -> new Instruction.Transfer(row.name("account"), row.money("amount")));
 
+    /** Exports call the quantity {@code offered_mw}, so that it is never taken for a bid's. */
     public static final Sheet.Layout<Offered> LOTS = new Sheet.Layout<>(
-            List.of("lot", "reserve"),
-            List.of("deposit", "lowest", "highest"),
-            row -> new Offered(
-                    new Listing.Lot(
-                            row.lot("lot"),
-                            row.optionalMoney("deposit"),
-                            row.optionalMoney("lowest").orElse(Money.ZERO),
-                            row.optionalMoney("highest").orElse(Money.MAX)),
-                    row.money("reserve")));
+            List.of("lot", "reserve or quantity or offered_mw"),
+            List.of("deposit", "lowest", "highest", "minutes", "delivery_start", "border", "eic"),
+            // A table of a past day has its results beside the offer, and they do not change what is offered.
+            List.of("published_price", "published_mw"),
+            Imports::offered);
 
     /** A lot with its secret reserve. */
     public record Offered(Listing.Lot lot, Money reserve) {
@@ -57,6 +58,36 @@ public final class Imports {
     }
 
     private Imports() {}
+
+    private static Offered offered(Row row) {
+        Listing.Lot lot = new Listing.Lot(
+                row.lot("lot"),
+                product(row),
+                row.optionalMoney("deposit"),
+                row.optionalMoney("lowest").orElse(Money.ZERO),
+                row.optionalMoney("highest").orElse(Money.MAX));
+        if (row.hasColumn("reserve")) {
+            return new Offered(lot, row.money("reserve"));
+        }
+        if (!lot.isDivisible()) {
+            throw new IllegalArgumentException("a lot with no quantity needs the column reserve");
+        }
+        return new Offered(lot, Money.ZERO);
+    }
+
+    private static Optional<Product> product(Row row) {
+        if (row.hasColumn("quantity") && row.hasColumn("offered_mw")) {
+            throw new IllegalArgumentException("quantity and offered_mw are two names for one column: keep one");
+        }
+        Optional<Integer> quantity = row.optionalMegawatts(row.hasColumn("quantity") ? "quantity" : "offered_mw");
+        Optional<Integer> minutes = row.optionalWhole("minutes", "min", Product.MAX_MINUTES);
+        Optional<String> start = row.text("delivery_start", text -> Times.parse(text).toString());
+        Optional<String> border = row.text("border", Texts::visible);
+        Optional<String> eic = row.text("eic", text -> Texts.visible(text).toUpperCase(Locale.ROOT));
+        return Stream.of(quantity, minutes, start, border, eic).allMatch(Optional::isEmpty)
+                ? Optional.empty()
+                : Optional.of(new Product(quantity, minutes.orElse(Delivery.HOUR.minutes()), start, border, eic));
+    }
 
     public static VerifyingKey key(String hex) {
         if (!hex.matches("\\p{XDigit}{64}")) {

@@ -82,6 +82,18 @@ record CellFormat(String code, List<Look> looks) {
         return amount;
     }
 
+    /** The digits of a whole number. Throws unless the cell shows it unscaled, and in no other unit. */
+    String count(String stored, String unit) {
+        if (!looks.stream().allMatch(look -> isFixed(look) && (look.words().isEmpty() || look.words().equalsIgnoreCase(unit)))) {
+            throw refusal(stored, "in " + unit, "a plain number");
+        }
+        BigDecimal value = new BigDecimal(stored).stripTrailingZeros();
+        if (value.scale() > 0) {
+            throw Decimals.notWhole(stored, unit);
+        }
+        return value.scale() < -Integer.SIZE ? stored : value.toPlainString();
+    }
+
     /** The digits with the zeros that the cell shows around them. Throws if it shows anything else. */
     String name(String stored) {
         if (equals(GENERAL)) {

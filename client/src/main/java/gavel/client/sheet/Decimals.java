@@ -1,5 +1,6 @@
 package gavel.client.sheet;
 
+import java.util.function.Function;
 import gavel.protocol.Money;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Reads money as people write it. Each amount stands alone: it is read once with a decimal point and once with a decimal
+ * Reads money and counts as people write them. Each amount stands alone: it is read once with a decimal point and once with a decimal
  * comma, and refused if both work and differ. No other row is taken as a hint, because a wrong guess costs a thousandfold.
  */
 public final class Decimals {
@@ -24,6 +25,7 @@ public final class Decimals {
 
     private static final Pattern CURRENCY = Pattern.compile("(?i)^(€|EUR) ?| ?(€|EUR)$");
     private static final List<Pattern> READINGS = List.of(reading("\\.", ","), reading(",", "\\."));
+    private static final Pattern PADDED = Pattern.compile("0[0-9]+");
     private static final Pattern FULL_WIDTH = Pattern.compile("[０-９．，]+");
     private static final Pattern EXPONENT = Pattern.compile("[0-9]([.,][0-9]+)?[eE][+-]?[0-9]{1,3}");
 
@@ -47,9 +49,7 @@ public final class Decimals {
         if (BARE.matcher(text).matches()) {
             return exact(text, new BigDecimal(text.replace(',', '.')));
         }
-        String plain = CURRENCY.matcher(FULL_WIDTH
-                        .matcher(Texts.visible(text))
-                        .replaceAll(wide -> Normalizer.normalize(wide.group(), Normalizer.Form.NFKC)))
+        String plain = CURRENCY.matcher(narrow(text))
                 .replaceFirst("")
                 // A dash for the cents, as in 100,-
                 .replaceFirst("(?<=[0-9][.,])[-–—]{1,2}$", "00");
@@ -66,20 +66,54 @@ public final class Decimals {
             }
             return exact(text, value);
         }
+        return exact(
+                text,
+                onlyReading(text, plain, most -> most.setScale(2) + " for thousands, or give at most two decimals")
+                        .orElseThrow(() -> refusal(text, "is not an amount such as 1234.50")));
+    }
+
+    /** The same for a whole number from 1 to {@code most}, which may be followed by its unit. */
+    public static int whole(String text, String unit, int most) {
+        String plain = narrow(text);
+        int unitAt = plain.length() - unit.length();
+        if (plain.regionMatches(true, unitAt, unit, 0, unit.length())) {
+            plain = plain.substring(0, unitAt).strip();
+        }
+        if (PADDED.matcher(plain).matches()) {
+            throw refusal(text, "may be the cents of the amount before it: write it without the first zero, or put that amount in quotes");
+        }
+        BigDecimal value = Optional.of(plain)
+                .filter(digits -> digits.length() <= MAX_LENGTH)
+                .flatMap(digits -> onlyReading(text, digits, larger -> larger.toPlainString() + " for thousands, or give no decimals"))
+                .filter(number -> number.scale() <= 0)
+                .orElseThrow(() -> notWhole(text, unit));
+        if (value.signum() == 0 || value.compareTo(BigDecimal.valueOf(most)) > 0) {
+            throw refusal(text, "is not from 1 to " + most + " " + unit);
+        }
+        return value.intValueExact();
+    }
+
+    static IllegalArgumentException notWhole(String text, String unit) {
+        return refusal(text, "is not a whole number of " + unit);
+    }
+
+    private static String narrow(String text) {
+        return FULL_WIDTH
+                .matcher(Texts.visible(text))
+                .replaceAll(wide -> Normalizer.normalize(wide.group(), Normalizer.Form.NFKC));
+    }
+
+    /** @param remedy what to write instead, given the larger of two readings */
+    private static Optional<BigDecimal> onlyReading(String text, String plain, Function<BigDecimal, String> remedy) {
         List<BigDecimal> readings = READINGS.stream()
                 .flatMap(reading -> read(reading.matcher(plain)))
                 .distinct()
                 .sorted()
                 .toList();
         if (readings.size() > 1) {
-            throw refusal(
-                    text,
-                    "is ambiguous: write %s for thousands, or give at most two decimals"
-                            .formatted(readings.getLast().setScale(2)));
+            throw refusal(text, "is ambiguous: write " + remedy.apply(readings.getLast()));
         }
-        return exact(
-                text,
-                readings.stream().findFirst().orElseThrow(() -> refusal(text, "is not an amount such as 1234.50")));
+        return readings.stream().findFirst();
     }
 
     static Money exact(String text, BigDecimal value) {

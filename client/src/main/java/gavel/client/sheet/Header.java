@@ -12,14 +12,14 @@ import java.util.stream.Stream;
 /**
  * The first row of a file that names the required columns.
  *
- * @param headings in lower case, and without a unit that is euros
+ * @param headings in lower case, and without a unit that is euros or a quantity's MW
  */
 record Header(Grid grid, Grid.Line line, List<String> headings) {
     private static final int MAX_TITLE_ROWS = 100;
     private static final int HEADINGS_SHOWN = 8;
 
     private static final Pattern UNIT =
-            Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS + ")$");
+            Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS + "|(?<=^quantity)( ?[(\\[]mw[)\\]]|[,_]? ?(in )?mw))$");
 
     /** Throws unless exactly one of the ways to see the file has a header. */
     static Header find(List<Grid> grids, List<String> required) {
@@ -40,6 +40,10 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
                             headers.get(0).grid().name(), headers.get(1).grid().name()));
         }
         return headers.getFirst();
+    }
+
+    static Stream<String> choices(String required) {
+        return Stream.of(required.split(" or ", -1));
     }
 
     /** The lines above it that are not empty. */
@@ -101,7 +105,7 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
                             grid,
                             line,
                             line.cells().stream().map(Header::heading).toList()))
-                    .filter(header -> header.headings().containsAll(required))
+                    .filter(header -> required.stream().allMatch(column -> choices(column).anyMatch(header.headings()::contains)))
                     .findFirst();
         } catch (UncheckedIOException e) {
             // Split at the wrong separator, good quotes can look broken.

@@ -1,5 +1,6 @@
 package gavel.client.sheet;
 
+import gavel.protocol.market.Product;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
 import java.util.HashMap;
@@ -49,15 +50,22 @@ public final class Row {
     }
 
     public Optional<Money> optionalMoney(String column) {
-        Optional<Money> amount = read(column, cell -> switch (cell.kind()) {
-            case NUMBER -> cell.format().amount(cell.text());
-            case PIECES ->
-                throw new IllegalArgumentException(Texts.quote(cell.text())
-                        + " is in pieces, such as two lines or figures that are struck out or raised: type one amount");
-            default -> Decimals.parse(cell.text());
-        });
+        Optional<Money> amount = read(column, cell -> cell.kind() == Grid.Cell.Kind.NUMBER
+                ? cell.format().amount(cell.text())
+                : Decimals.parse(inOnePiece(cell)));
         amount.ifPresent(money -> amounts.put(columns.get(column), money));
         return amount;
+    }
+
+    /** Whole megawatts, from 1 to {@link Product#MAX_MW}. */
+    public Optional<Integer> optionalMegawatts(String column) {
+        return optionalWhole(column, "MW", Product.MAX_MW);
+    }
+
+    /** A whole number from 1 to {@code most}, which the cell may follow with its unit. */
+    public Optional<Integer> optionalWhole(String column, String unit, int most) {
+        return read(column, cell -> Decimals.whole(
+                cell.kind() == Grid.Cell.Kind.NUMBER ? cell.format().count(cell.text(), unit) : inOnePiece(cell), unit, most));
     }
 
     /** Empty if the cell is, or there is no such column. */
@@ -109,6 +117,14 @@ public final class Row {
         } catch (IllegalArgumentException e) {
             throw new Fault(column, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static String inOnePiece(Grid.Cell cell) {
+        if (cell.kind() == Grid.Cell.Kind.PIECES) {
+            throw new IllegalArgumentException(Texts.quote(cell.text())
+                    + " is in pieces, such as two lines or figures that are struck out or raised: type one amount");
+        }
+        return cell.text();
     }
 
     private static Grid.Cell clear(Grid.Cell cell) {

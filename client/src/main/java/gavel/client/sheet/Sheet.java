@@ -30,6 +30,7 @@ public record Sheet<T>(List<T> rows) {
     /**
      * What a kind of file has in it. The first required column says what each row is about.
      *
+     * @param required each is a column, or a choice such as "reserve or quantity"
      * @param passed the other columns of a table that Gavel writes, so that it can be edited and read again
      */
     public record Layout<T>(List<String> required, List<String> optional, List<String> passed, Function<Row, T> read) {
@@ -81,7 +82,7 @@ public record Sheet<T>(List<T> rows) {
         }
 
         List<String> columns() {
-            return Stream.concat(required.stream(), optional.stream()).toList();
+            return Stream.concat(required.stream().flatMap(Header::choices), optional.stream()).toList();
         }
     }
 

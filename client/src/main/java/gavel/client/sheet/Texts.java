@@ -42,7 +42,7 @@ public final class Texts {
     }
 
     /** Clean, and without the marks of direction and zero-width spaces that come along when text is copied. */
-    static String visible(String text) {
+    public static String visible(String text) {
         return isPlain(text) ? text : clean(INVISIBLE.matcher(text).replaceAll(""));
     }
 
