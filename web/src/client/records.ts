@@ -37,6 +37,8 @@ export const AuctionInfo = record({
   closeNs: long,
   lots: int,
   stage: choice("open", "closed", "unlocked", "settled", "cancelled"),
+  /** The positions of the lots that the exchange has taken out, if there are any. */
+  withdrawn: added(list(int)),
   reason: optional(text),
 });
 export type AuctionInfo = Value<typeof AuctionInfo>;

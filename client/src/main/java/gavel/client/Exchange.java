@@ -25,6 +25,7 @@ import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +77,12 @@ public final class Exchange {
     /** Ends an auction without a result, if that is logged before its close entry. */
     public UrgentOrder cancel(Digest auction, String reason) {
         return urgently(new Instruction.Cancel(auction, reason));
+    }
+
+    /** Takes the lots at these positions out of an auction, if that is signed before its close and logged before its cuts. */
+    public UrgentOrder withdrawLots(Digest auction, Collection<Integer> lots) {
+        return urgently(new Instruction.WithdrawLots(
+                auction, lots.stream().distinct().sorted().toList()));
     }
 
     /** Bars an account, also from the open auctions that its {@link Outcome.Barred} says it reached. */

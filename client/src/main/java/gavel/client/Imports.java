@@ -1,9 +1,5 @@
 package gavel.client;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import gavel.protocol.market.Delivery;
-import gavel.protocol.market.Product;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
@@ -11,9 +7,13 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.market.Delivery;
+import gavel.protocol.market.Product;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The files that the exchange imports. */
 public final class Imports {
@@ -81,7 +81,8 @@ public final class Imports {
         }
         Optional<Integer> quantity = row.optionalMegawatts(row.hasColumn("quantity") ? "quantity" : "offered_mw");
         Optional<Integer> minutes = row.optionalWhole("minutes", "min", Product.MAX_MINUTES);
-        Optional<String> start = row.text("delivery_start", text -> Times.parse(text).toString());
+        Optional<String> start =
+                row.text("delivery_start", text -> Times.parse(text).toString());
         Optional<String> border = row.text("border", Texts::visible);
         Optional<String> eic = row.text("eic", text -> Texts.visible(text).toUpperCase(Locale.ROOT));
         return Stream.of(quantity, minutes, start, border, eic).allMatch(Optional::isEmpty)

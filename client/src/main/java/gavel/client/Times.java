@@ -1,16 +1,16 @@
 package gavel.client;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.List;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
-import java.time.OffsetDateTime;
-import java.time.LocalDateTime;
-import java.time.DateTimeException;
 import gavel.client.sheet.Texts;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Between text, instants and the cluster's nanoseconds since 1970. */
 public final class Times {

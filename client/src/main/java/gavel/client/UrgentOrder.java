@@ -5,7 +5,7 @@ import gavel.protocol.ledger.Outcome;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A cancellation, suspension or revocation on its way. Validators hold it, and put it ahead of the cuts.
+ * A cancellation, suspension, revocation or withdrawal of lots on its way. Validators hold it, and put it ahead of the cuts.
  *
  * @param outcome completes once the log has decided it, which takes a quorum
  * @param holders completes within a few seconds, with or without a quorum

@@ -66,11 +66,13 @@ class LotsFileTest {
             eic            | 10YFR                          | an EIC is 16
             """)
     void aBadCellGetsItsRowAndItsCause(String column, String cell, String cause) {
-        assertThatThrownBy(() -> read("lot;reserve;" + column, "a;5;" + cell))
-                .hasMessageContainingAll("row 2", cause);
+        assertThatThrownBy(() -> read("lot;reserve;" + column, "a;5;" + cell)).hasMessageContainingAll("row 2", cause);
     }
 
     private static Imports.Offered read(String header, String row) {
-        return Imports.LOTS.read("lots.csv", (header + "\n" + row).getBytes(UTF_8)).rows().getFirst();
+        return Imports.LOTS
+                .read("lots.csv", (header + "\n" + row).getBytes(UTF_8))
+                .rows()
+                .getFirst();
     }
 }

@@ -1,14 +1,10 @@
 package gavel.cli.exchange;
 
+import gavel.client.Times;
 import gavel.client.sheet.Texts;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,5 +25,4 @@ final class CloseTime {
         }
         return close;
     }
-
 }

@@ -84,7 +84,9 @@ record CellFormat(String code, List<Look> looks) {
 
     /** The digits of a whole number. Throws unless the cell shows it unscaled, and in no other unit. */
     String count(String stored, String unit) {
-        if (!looks.stream().allMatch(look -> isFixed(look) && (look.words().isEmpty() || look.words().equalsIgnoreCase(unit)))) {
+        if (!looks.stream()
+                .allMatch(look ->
+                        isFixed(look) && (look.words().isEmpty() || look.words().equalsIgnoreCase(unit)))) {
             throw refusal(stored, "in " + unit, "a plain number");
         }
         BigDecimal value = new BigDecimal(stored).stripTrailingZeros();

@@ -1,12 +1,12 @@
 package gavel.client.sheet;
 
-import java.util.function.Function;
 import gavel.protocol.Money;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -80,11 +80,14 @@ public final class Decimals {
             plain = plain.substring(0, unitAt).strip();
         }
         if (PADDED.matcher(plain).matches()) {
-            throw refusal(text, "may be the cents of the amount before it: write it without the first zero, or put that amount in quotes");
+            throw refusal(
+                    text,
+                    "may be the cents of the amount before it: write it without the first zero, or put that amount in quotes");
         }
         BigDecimal value = Optional.of(plain)
                 .filter(digits -> digits.length() <= MAX_LENGTH)
-                .flatMap(digits -> onlyReading(text, digits, larger -> larger.toPlainString() + " for thousands, or give no decimals"))
+                .flatMap(digits -> onlyReading(
+                        text, digits, larger -> larger.toPlainString() + " for thousands, or give no decimals"))
                 .filter(number -> number.scale() <= 0)
                 .orElseThrow(() -> notWhole(text, unit));
         if (value.signum() == 0 || value.compareTo(BigDecimal.valueOf(most)) > 0) {

@@ -18,8 +18,8 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
     private static final int MAX_TITLE_ROWS = 100;
     private static final int HEADINGS_SHOWN = 8;
 
-    private static final Pattern UNIT =
-            Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS + "|(?<=^quantity)( ?[(\\[]mw[)\\]]|[,_]? ?(in )?mw))$");
+    private static final Pattern UNIT = Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS
+            + "|(?<=^quantity)( ?[(\\[]mw[)\\]]|[,_]? ?(in )?mw))$");
 
     /** Throws unless exactly one of the ways to see the file has a header. */
     static Header find(List<Grid> grids, List<String> required) {
@@ -105,7 +105,8 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
                             grid,
                             line,
                             line.cells().stream().map(Header::heading).toList()))
-                    .filter(header -> required.stream().allMatch(column -> choices(column).anyMatch(header.headings()::contains)))
+                    .filter(header ->
+                            required.stream().allMatch(column -> choices(column).anyMatch(header.headings()::contains)))
                     .findFirst();
         } catch (UncheckedIOException e) {
             // Split at the wrong separator, good quotes can look broken.

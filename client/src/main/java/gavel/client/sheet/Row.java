@@ -1,8 +1,8 @@
 package gavel.client.sheet;
 
-import gavel.protocol.market.Product;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.market.Product;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -50,9 +50,11 @@ public final class Row {
     }
 
     public Optional<Money> optionalMoney(String column) {
-        Optional<Money> amount = read(column, cell -> cell.kind() == Grid.Cell.Kind.NUMBER
-                ? cell.format().amount(cell.text())
-                : Decimals.parse(inOnePiece(cell)));
+        Optional<Money> amount = read(
+                column,
+                cell -> cell.kind() == Grid.Cell.Kind.NUMBER
+                        ? cell.format().amount(cell.text())
+                        : Decimals.parse(inOnePiece(cell)));
         amount.ifPresent(money -> amounts.put(columns.get(column), money));
         return amount;
     }
@@ -64,8 +66,14 @@ public final class Row {
 
     /** A whole number from 1 to {@code most}, which the cell may follow with its unit. */
     public Optional<Integer> optionalWhole(String column, String unit, int most) {
-        return read(column, cell -> Decimals.whole(
-                cell.kind() == Grid.Cell.Kind.NUMBER ? cell.format().count(cell.text(), unit) : inOnePiece(cell), unit, most));
+        return read(
+                column,
+                cell -> Decimals.whole(
+                        cell.kind() == Grid.Cell.Kind.NUMBER
+                                ? cell.format().count(cell.text(), unit)
+                                : inOnePiece(cell),
+                        unit,
+                        most));
     }
 
     /** Empty if the cell is, or there is no such column. */

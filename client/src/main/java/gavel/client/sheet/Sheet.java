@@ -82,7 +82,8 @@ public record Sheet<T>(List<T> rows) {
         }
 
         List<String> columns() {
-            return Stream.concat(required.stream().flatMap(Header::choices), optional.stream()).toList();
+            return Stream.concat(required.stream().flatMap(Header::choices), optional.stream())
+                    .toList();
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The cancellations, suspensions and revocations that this process holds until they are logged. They are on disk, so they
+ * The {@linkplain Instruction#isUrgent urgent orders} that this process holds until they are logged. They are on disk, so they
  * outlast a loss of the quorum, and while one is held the process helps to lock no block that would make it too late. So
  * n - q + 1 honest holders put it ahead of the cuts.
  */

@@ -53,7 +53,15 @@ class FullLedgerTest {
         Snapshot empty = new Ledger(market.cluster).snapshot();
         List<Ended> ended = IntStream.range(0, auctions)
                 .mapToObj(i -> new Ended(
-                        new Digest(i, 0, 0, 0), "day-" + i, 1, 1, 2L * i + 1, 0, 2L * i + 2, Optional.of("no grid")))
+                        new Digest(i, 0, 0, 0),
+                        "day-" + i,
+                        1,
+                        1,
+                        2L * i + 1,
+                        0,
+                        2L * i + 2,
+                        Optional.empty(),
+                        Optional.of("no grid")))
                 .toList();
         return new Snapshot(
                 empty.version(),

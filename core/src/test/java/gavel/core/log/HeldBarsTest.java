@@ -111,6 +111,16 @@ class HeldBarsTest {
     }
 
     @Test
+    void aWithdrawalOfLotsGoesAheadOfTheCutsToo() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        Instruction withdraw = new Instruction.WithdrawLots(market.id("twin"), List.of(0));
+        assertThat(hold(signed(CLOSE_NS - 1, HEIGHT, withdraw), 5, 6, 7)).containsOnly(true);
+        onceCut(1);
+        assertThat(auctions())
+                .allMatch(auction -> auction.isWithdrawn(0) == auction.id().equals(market.id("twin")));
+    }
+
+    @Test
     void oneSignedAfterTheCloseHoldsUpNoCut() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         Order late = signed(CLOSE_NS, HEIGHT, REVOKE);

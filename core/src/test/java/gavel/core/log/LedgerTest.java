@@ -366,7 +366,7 @@ class LedgerTest {
                 real.height(),
                 real.accounts(),
                 List.of(new Snapshot.OpenAuction(
-                        open.id(), open.number(), open.listedAt(), moved, List.of(), List.of())),
+                        open.id(), open.number(), open.listedAt(), moved, Optional.empty(), List.of(), List.of())),
                 real.ended(),
                 real.orders(),
                 real.predecessor(),

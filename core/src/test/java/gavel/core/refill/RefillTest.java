@@ -45,7 +45,7 @@ class RefillTest {
                         9,
                         List.of(),
                         List.of(),
-                        List.of(new Ended(AUCTION, "monday", 0, 1, 1, 0, 9, Optional.empty())),
+                        List.of(new Ended(AUCTION, "monday", 0, 1, 1, 0, 9, Optional.empty(), Optional.empty())),
                         new OrderMemory.Image(0, List.of(), List.of()),
                         Optional.empty(),
                         Optional.empty(),

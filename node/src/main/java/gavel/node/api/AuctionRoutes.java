@@ -116,7 +116,13 @@ final class AuctionRoutes {
 
     private static AuctionInfo info(Ended ended) {
         return new AuctionInfo(
-                ended.id(), ended.name(), ended.closeNs(), ended.lots(), ended.stage(), ended.cancelled());
+                ended.id(),
+                ended.name(),
+                ended.closeNs(),
+                ended.lots(),
+                ended.stage(),
+                ended.withdrawn(),
+                ended.cancelled());
     }
 
     private static AuctionInfo info(Auction auction) {
@@ -127,6 +133,7 @@ final class AuctionRoutes {
                 listing.closeNs(),
                 listing.lots().size(),
                 auction.stage(),
+                Ended.unlessEmpty(auction.withdrawnLots()),
                 Optional.empty());
     }
 }

@@ -685,6 +685,7 @@ components:
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
         lots: {type: integer}
         stage: {$ref: "#/components/schemas/Stage"}
+        withdrawn: {type: array, items: {type: integer}}
         reason: {type: string}
     AuctionKeys:
       type: object
@@ -967,6 +968,7 @@ components:
         listedAt: {type: integer, format: int64}
         base: {type: integer, format: int64}
         endedAt: {type: integer, format: int64}
+        withdrawn: {type: array, items: {type: integer}}
         cancelled: {type: string}
     Entries:
       type: object
@@ -989,6 +991,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.PayOut"}
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
         - {$ref: "#/components/schemas/Instruction.Cancel"}
+        - {$ref: "#/components/schemas/Instruction.WithdrawLots"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1010,6 +1013,7 @@ components:
           pay_out: "#/components/schemas/Instruction.PayOut"
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
           cancel: "#/components/schemas/Instruction.Cancel"
+          withdraw_lots: "#/components/schemas/Instruction.WithdrawLots"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1168,6 +1172,13 @@ components:
       properties:
         account: {type: string}
         amount: {$ref: "#/components/schemas/Money"}
+    Instruction.WithdrawLots:
+      type: object
+      required: [type, auction, lots]
+      properties:
+        type: {type: string, enum: [withdraw_lots]}
+        auction: {$ref: "#/components/schemas/Digest"}
+        lots: {type: array, items: {type: integer}}
     LaneId:
       type: object
       required: [owner, boot]
@@ -1281,6 +1292,7 @@ components:
         - {$ref: "#/components/schemas/Instruction.PayOut"}
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
         - {$ref: "#/components/schemas/Instruction.Cancel"}
+        - {$ref: "#/components/schemas/Instruction.WithdrawLots"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1303,6 +1315,7 @@ components:
           pay_out: "#/components/schemas/Instruction.PayOut"
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
           cancel: "#/components/schemas/Instruction.Cancel"
+          withdraw_lots: "#/components/schemas/Instruction.WithdrawLots"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1515,7 +1528,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unsupported_terms]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, unsupported_terms]
     Replies.Auctions:
       type: object
       required: [auctions]

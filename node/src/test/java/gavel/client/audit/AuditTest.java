@@ -134,7 +134,13 @@ class AuditTest extends OnExportedDays {
         days.startLate(
                 export,
                 open -> new Snapshot.OpenAuction(
-                        open.id(), open.number(), open.listedAt() - 1, open.terms(), open.cuts(), open.blinds()));
+                        open.id(),
+                        open.number(),
+                        open.listedAt() - 1,
+                        open.terms(),
+                        open.withdrawn(),
+                        open.cuts(),
+                        open.blinds()));
         export.write(Export.BALANCES, List.of());
         Audit alone = audit(export, AuditChain.empty(days.cluster));
         assertThat(alone.verdict()).isEqualTo(Audit.Verdict.UNCHAINED);

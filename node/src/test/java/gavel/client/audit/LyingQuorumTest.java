@@ -94,6 +94,7 @@ class LyingQuorumTest extends OnExportedDays {
                         open.number(),
                         open.listedAt(),
                         new Instruction.ListAuction(swapped, open.terms().reserves()),
+                        open.withdrawn(),
                         open.cuts(),
                         open.blinds()));
         List<LotResult> lots = IntStream.range(0, 2)

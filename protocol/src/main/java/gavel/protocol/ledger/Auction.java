@@ -7,6 +7,7 @@ import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -28,6 +29,10 @@ public final class Auction {
     private final Set<Integer> held = new TreeSet<>();
     private Stage stage = Stage.OPEN;
     private Bidders bidders;
+
+    /** It is replaced and never changed, since the tally reads it on other threads. */
+    private volatile BitSet withdrawn = new BitSet();
+
     private @Nullable CloseEntry closeEntry;
     private @Nullable Unlock unlock;
     private @Nullable CertifiedResult result;
@@ -120,6 +125,22 @@ public final class Auction {
         return bidders;
     }
 
+    /** Whether the exchange has taken out the lot at this position. That can happen until the first cut. Safe on any thread. */
+    public boolean isWithdrawn(int lot) {
+        return withdrawn.get(lot);
+    }
+
+    /** Those lots, in rising order. */
+    public List<Integer> withdrawnLots() {
+        return withdrawn.stream().boxed().toList();
+    }
+
+    void withdraw(List<Integer> lots) {
+        BitSet all = (BitSet) withdrawn.clone();
+        lots.forEach(all::set);
+        withdrawn = all;
+    }
+
     int number() {
         return number;
     }
@@ -166,7 +187,8 @@ public final class Auction {
     Snapshot.OpenAuction image() {
         List<Snapshot.ShardCut> shardCuts = new ArrayList<>();
         cuts.forEach((shard, cut) -> shardCuts.add(new Snapshot.ShardCut(shard, cut, held(shard))));
-        return new Snapshot.OpenAuction(id, number, listedAt, terms, shardCuts, blinds());
+        return new Snapshot.OpenAuction(
+                id, number, listedAt, terms, Ended.unlessEmpty(withdrawnLots()), shardCuts, blinds());
     }
 
     void restore(Snapshot.OpenAuction image) {
@@ -176,6 +198,7 @@ public final class Auction {
                 hold(shard.shard());
             }
         }
+        image.withdrawn().ifPresent(this::withdraw);
         blinds.clear();
         image.blinds().forEach(this::addBlind);
     }

@@ -13,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Every auction that a ledger has listed: whole while it is unsettled, and as a short record once it has ended. */
 final class Auctions {
@@ -63,6 +64,24 @@ final class Auctions {
                                 && closeNs.test(auction.listing().closeNs()))
                 || endedInOrder.stream()
                         .anyMatch(over -> over.stage() == Stage.SETTLED && closeNs.test(over.closeNs()));
+    }
+
+    /**
+     * Whether an order with this date may still void entries in the auction. The date is only the exchange's word. The cuts
+     * are what stops it from choosing with a result in hand: no bid opens before its cut, and auctions that close together
+     * can tell of each other's prices.
+     */
+    boolean isInTime(Auction auction, long issuedNs) {
+        long closeNs = auction.listing().closeNs();
+        return auction.hasLines() && issuedNs < closeNs && !hasCutOne(other -> other == closeNs);
+    }
+
+    int withdrawnLots() {
+        return Stream.concat(
+                        unsettled().stream().map(Auction::withdrawnLots),
+                        endedInOrder.stream().map(Ended::withdrawnLots))
+                .mapToInt(List::size)
+                .sum();
     }
 
     /** A listing has a block to itself, so heights give the order listed. */

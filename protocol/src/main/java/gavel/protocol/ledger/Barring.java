@@ -49,7 +49,7 @@ final class Barring {
             if (account >= auction.bidders().count()
                     || isInForce.test(auction.bidders().keys(account))) {
                 reached.add(auction.id());
-            } else if (isInTime(auction)) {
+            } else if (auctions.isInTime(auction, issuedNs)) {
                 reached.add(auction.id());
                 voided.add(auction.id());
             } else {
@@ -61,14 +61,5 @@ final class Barring {
         Outcome outcome = new Outcome.Barred(!addsBar && later.outcome().isRepeat(), reached, missed);
         Ruling ruling = new Ruling(outcome, later.effect());
         return addsBar ? ruling.and(() -> accounts.bars().add(new Bar(account, replacement, voided))) : ruling;
-    }
-
-    /**
-     * The date is only the exchange's word. The cuts are what stops it from choosing with a result in hand: no bid opens
-     * before its cut, and auctions that close together can tell of each other's prices.
-     */
-    private boolean isInTime(Auction auction) {
-        long closeNs = auction.listing().closeNs();
-        return auction.hasLines() && issuedNs < closeNs && !auctions.hasCutOne(other -> other == closeNs);
     }
 }

@@ -1,6 +1,8 @@
 package gavel.protocol.ledger;
 
+import gavel.wire.Added;
 import gavel.wire.Digest;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,7 +20,18 @@ public record Ended(
         long listedAt,
         long base,
         long endedAt,
+        @Added Optional<List<Integer>> withdrawn,
         Optional<String> cancelled) {
+    /** An auction with no withdrawn lots keeps the encoding that it always had. */
+    public static Optional<List<Integer>> unlessEmpty(List<Integer> withdrawnLots) {
+        return Optional.of(withdrawnLots).filter(lots -> !lots.isEmpty());
+    }
+
+    /** The positions of the lots that the exchange took out, in rising order. */
+    public List<Integer> withdrawnLots() {
+        return withdrawn.orElse(List.of());
+    }
+
     public Stage stage() {
         return cancelled.isPresent() ? Stage.CANCELLED : Stage.SETTLED;
     }

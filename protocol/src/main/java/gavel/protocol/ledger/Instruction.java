@@ -44,6 +44,7 @@ public sealed interface Instruction extends Order.Content {
             case ChangeKey change -> TOPIC.hash("key", change.account());
             case Revoke revoke -> TOPIC.hash("key", revoke.account());
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
+            case WithdrawLots lots -> TOPIC.hash("lots", lots);
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
             case Recall _, RecallV1 _ -> TOPIC.hash("recall");
@@ -54,7 +55,10 @@ public sealed interface Instruction extends Order.Content {
 
     /** Whether it races an auction's cuts, so that validators hold it and put it first. */
     default boolean isUrgent() {
-        return this instanceof Cancel || this instanceof Revoke || (this instanceof Suspend it && it.suspended());
+        return this instanceof Cancel
+                || this instanceof WithdrawLots
+                || this instanceof Revoke
+                || (this instanceof Suspend it && it.suspended());
     }
 
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
@@ -220,6 +224,18 @@ public sealed interface Instruction extends Order.Content {
                     || reason.chars().anyMatch(Character::isISOControl)) {
                 throw new IllegalArgumentException("a reason is one line of 1 to " + MAX_REASON_CHARS + " characters");
             }
+        }
+    }
+
+    /**
+     * Takes lots out of an open auction for good. Their bids count for nothing, and all others stand.
+     *
+     * @param lots positions in the listing
+     */
+    @Tag(20)
+    record WithdrawLots(Digest auction, List<Integer> lots) implements Instruction {
+        public WithdrawLots {
+            lots = rows(lots);
         }
     }
 

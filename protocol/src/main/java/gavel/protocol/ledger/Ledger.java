@@ -25,6 +25,9 @@ public final class Ledger {
     public static final int MAX_UNSETTLED = 8;
     public static final int MAX_AUCTIONS = 100_000;
 
+    /** In all auctions together, since the ledger keeps them for good. */
+    public static final int MAX_WITHDRAWN_LOTS = 500_000;
+
     private record Judged(Order order, Ruling ruling) {}
 
     private final Cluster cluster;
@@ -361,6 +364,7 @@ public final class Ledger {
                 auction.listedAt(),
                 checkpointHeight,
                 height,
+                Ended.unlessEmpty(auction.withdrawnLots()),
                 cancelled));
         payouts.payDue(auctions.firstUnsettled());
     }

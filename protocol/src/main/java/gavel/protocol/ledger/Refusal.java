@@ -14,7 +14,7 @@ public enum Refusal {
     INSUFFICIENT_FUNDS("the payout is more than the account has free"),
     TOO_MANY_CHANGES("the account has too many key changes, suspensions or waiting payouts"),
     LEDGER_FULL(
-            "the ledger has reached its limit of accounts or auctions; a handover starts the count of auctions anew"),
+            "the ledger has reached its limit of accounts, auctions or withdrawn lots; a handover starts the count of auctions anew"),
     NAME_TAKEN("another unsettled auction has this name"),
     TOO_MANY_AUCTIONS("too many auctions are unsettled"),
     AUCTION_ENDED("the auction has ended; list it under another name or close time"),
@@ -35,6 +35,9 @@ public enum Refusal {
     NOTHING_TO_REVOKE("this is the only key that the account has had; give the new key that replaces it"),
     NAMES_UNKNOWN(
             "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'"),
+    UNKNOWN_LOT("the auction has no such lot"),
+    PAST_CLOSE(
+            "lots can be withdrawn only before the close, and only from an auction that was listed by 4.0.0 or later"),
     UNSUPPORTED_TERMS("this release cannot run an auction on these terms");
 
     private final String explanation;

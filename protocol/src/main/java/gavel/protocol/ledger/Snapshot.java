@@ -2,6 +2,7 @@ package gavel.protocol.ledger;
 
 import gavel.protocol.close.Cut;
 import gavel.protocol.opening.Blind;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
@@ -61,6 +62,7 @@ public record Snapshot(
             int number,
             long listedAt,
             Instruction.ListAuction terms,
+            @Added Optional<List<Integer>> withdrawn,
             List<ShardCut> cuts,
             List<Blind> blinds) {}
 
