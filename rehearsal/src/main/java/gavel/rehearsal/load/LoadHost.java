@@ -132,14 +132,15 @@ public final class LoadHost implements AutoCloseable {
         SealedRows sealed = new SealedRows(
                 new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources());
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
-        Reads reads = new Reads(
-                slice(),
-                traders,
-                network,
-                account -> Objects.requireNonNull(clientOfAccount.get(account)),
-                observer.client().reader().auction(auction.toString()),
-                clock);
-        try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
+        try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock);
+                CommandMachines machines = new CommandMachines(cluster)) {
+            Reads reads = new Reads(
+                    slice(),
+                    traders,
+                    machines,
+                    account -> Objects.requireNonNull(clientOfAccount.get(account)),
+                    observer.client().reader().auction(auction.toString()),
+                    clock);
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
             // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
             collectAt(clock, day.opensMs() - COLLECT_BEFORE_OPENING_MS);

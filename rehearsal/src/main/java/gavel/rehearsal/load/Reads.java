@@ -3,7 +3,6 @@ package gavel.rehearsal.load;
 import gavel.client.Client;
 import gavel.client.Fate;
 import gavel.client.FoundEntries;
-import gavel.client.Network;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Sealer;
 import gavel.rehearsal.check.Slice;
@@ -27,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
@@ -50,7 +50,7 @@ final class Reads implements Replay.Listener {
 
     private final Slice slice;
     private final Traders traders;
-    private final Network network;
+    private final CommandMachines machines;
     private final IntFunction<Client> clientOfAccount;
 
     private final CompletableFuture<AuctionInfo> listed;
@@ -62,13 +62,13 @@ final class Reads implements Replay.Listener {
     Reads(
             Slice slice,
             Traders traders,
-            Network network,
+            CommandMachines machines,
             IntFunction<Client> clientOfAccount,
             CompletableFuture<AuctionInfo> listed,
             DayClock clock) {
         this.slice = slice;
         this.traders = traders;
-        this.network = network;
+        this.machines = machines;
         this.clientOfAccount = clientOfAccount;
 
         this.listed = listed;
@@ -102,30 +102,29 @@ final class Reads implements Replay.Listener {
                 .toList();
     }
 
+    /** A wait for one of the machines counts as part of the first read. */
     private void command(BidRow bid, Account account, CompletableFuture<Void> answered) {
+        long beganUs = clock.nowUs();
+        Consumer<Client> reads = client -> {
+            read(client, bid, account, When.BEFORE, beganUs);
+            answered.join();
+            read(client, bid, account, When.AFTER, clock.nowUs());
+        };
+        Consumer<Client> identify = client -> client.identify(
+                traders.name(bid.account()), traders.bidder(bid.account()).key());
         if (slice.account(bid).reading() == Reading.PROGRAM) {
-            readAround(clientOfAccount.apply(bid.account()), bid, account, answered);
-        } else {
-            try (Client fresh = network.client()) {
-                fresh.identify(
-                        traders.name(bid.account()),
-                        traders.bidder(bid.account()).key());
-                readAround(fresh, bid, account, answered);
+            reads.accept(clientOfAccount.apply(bid.account()));
+        } else if (!machines.run(PATIENCE, identify.andThen(reads))) {
+            for (When when : When.values()) {
+                rows.add(new ReadRow(bid.row(), when, beganUs, clock.nowUs(), Answer.TOO_FEW, 0));
             }
         }
     }
 
-    private void readAround(Client client, BidRow bid, Account account, CompletableFuture<Void> answered) {
-        read(client, bid, account, When.BEFORE);
-        answered.join();
-        read(client, bid, account, When.AFTER);
-    }
-
-    private void read(Client client, BidRow bid, Account account, When when) {
+    private void read(Client client, BidRow bid, Account account, When when, long sentUs) {
         Sealer.Bidder bidder = traders.bidder(bid.account());
         AuctionInfo auction = listed.join();
         Set<Digest> owed = Set.copyOf(account.owed);
-        long sentUs = clock.nowUs();
         FoundEntries found = client.reader()
                 .entries(auction, traders.name(bid.account()), bidder.key(), List.copyOf(account.shown), PATIENCE)
                 .join();
