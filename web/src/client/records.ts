@@ -118,7 +118,14 @@ export const Answers = record({
   ),
 });
 
-export const QuestionBody = record({ validator: int, afterEnd: bool, salt: long, groups: bytes, known: bytes });
+export const QuestionBody = record({
+  validator: int,
+  afterEnd: bool,
+  checked: bool,
+  salt: long,
+  groups: bytes,
+  known: bytes,
+});
 export type QuestionBody = Value<typeof QuestionBody>;
 
 export const EntryQuestion = record({ key: Digest, body: QuestionBody, signature: hex(64) });

@@ -21,7 +21,7 @@ import {
 import { Envelopes, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";
-import { Digest, EntryQuestion, QuestionBody } from "./records.ts";
+import { Digest, EntryQuestion, type QuestionBody } from "./records.ts";
 
 const EPOCH_MS = Date.UTC(2025, 0);
 const LEAST_REVISION = 2 ** 16;
@@ -164,7 +164,7 @@ export class Sealer {
 
   /** A signed question about the account's entries. */
   question(body: QuestionBody): Uint8Array {
-    const signed = hash("entry-question", this.cluster.id, this.auction, QuestionBody.encode(body));
+    const signed = hash("entry-question", this.cluster.id, this.auction, int.encode(body.validator));
     return EntryQuestion.encode({ key: this.key, body, signature: bytesToHex(this.signature(signed)) });
   }
 

@@ -8,9 +8,12 @@ import type { OwnEntries } from "./records.ts";
 import type { Sealer } from "./sealer.ts";
 import { Busy, Rejected, type Validator } from "./validator.ts";
 
-/** How long the first q have before the rest are asked too, and how long a busy one is left alone. */
+/** The least wait before the rest are asked too, or a busy one again. That one's wait doubles each time. */
 const PAUSE_MS = 100;
-const BUSY_TRIES = 80;
+const LONGEST_PAUSE_MS = 1_000;
+const BUSY_TRIES = 12;
+/** After so long the rest are asked in any case. */
+const ALL_AFTER_MS = 4_000;
 const ALL_GROUPS = new Uint8Array(32).fill(0xff);
 const PREFIX_DIGITS = 16;
 /** The most that a question may list, and the pages that so many take if each entry has a batch to itself. */
@@ -22,7 +25,10 @@ export interface Holding extends Sample, Pick<OwnEntries, "hasLines" | "keys"> {
   entries: Entry[];
 }
 
-/** The first q answers. It throws if there cannot be so many, with a refusal's words if 2q - n gave the same. */
+/**
+ * The first q answers. It throws if there cannot be so many, with a refusal's words if 2q - n gave the same. It asks q, and
+ * the rest if 2q - n have answered and the others take as long again. When all are slow, more questions would slow them further.
+ */
 export function ofQuorum<T>(
   cluster: Cluster,
   unasked: Validator[],
@@ -31,6 +37,7 @@ export function ofQuorum<T>(
   return new Promise((resolve, reject) => {
     const answers: T[] = [];
     const errors: Error[] = [];
+    const beganMs = performance.now();
     let over = false;
     const end = (settle: () => void) => {
       over = true;
@@ -42,7 +49,7 @@ export function ofQuorum<T>(
         if (over || !(error instanceof Busy) || tries === BUSY_TRIES) {
           throw error;
         }
-        await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+        await new Promise((resume) => setTimeout(resume, Math.min(PAUSE_MS * 2 ** (tries - 1), LONGEST_PAUSE_MS)));
         return patiently(validator, tries + 1);
       });
     const failed = (error: Error) => {
@@ -52,6 +59,12 @@ export function ofQuorum<T>(
         end(() => reject(error));
       }
       askMore(1);
+    };
+    const answered = (answer: T) => {
+      if (answers.push(answer) === cluster.overlap && !over) {
+        clearTimeout(timer);
+        timer = setTimeout(askRest, performance.now() - beganMs + PAUSE_MS);
+      }
     };
     const counted = () => {
       if (answers.length === cluster.quorum) {
@@ -63,12 +76,11 @@ export function ofQuorum<T>(
     };
     const askMore = (count: number) => {
       for (const validator of over ? [] : unasked.splice(0, count)) {
-        void patiently(validator)
-          .then((answer) => answers.push(answer), failed)
-          .then(counted);
+        void patiently(validator).then(answered, failed).then(counted);
       }
     };
-    const timer = setTimeout(() => askMore(unasked.length), PAUSE_MS);
+    const askRest = () => askMore(unasked.length);
+    let timer = setTimeout(askRest, ALL_AFTER_MS);
     askMore(cluster.quorum);
   });
 }
@@ -79,7 +91,14 @@ export async function holdingAt(validator: Validator, number: number, sealer: Se
   const entries: Entry[] = [];
   for (let pages = 1; ; pages++) {
     const known = hexToBytes(entries.map(({ slot }) => slot.slice(0, PREFIX_DIGITS)).join(""));
-    const question = sealer.question({ validator: number, afterEnd: false, salt: 0n, groups: ALL_GROUPS, known });
+    const question = sealer.question({
+      validator: number,
+      afterEnd: false,
+      checked: true,
+      salt: 0n,
+      groups: ALL_GROUPS,
+      known,
+    });
     const page = await validator.ownEntries(auction, shard, question);
     const sample = sampleOf(page.clockNs);
     if (!page.hasLines) {

@@ -5,6 +5,7 @@ import gavel.client.ClockReading.Sample;
 import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
@@ -42,8 +43,11 @@ final class EntrySearch {
     /** So few prefixes are listed at once, which saves the round trip that compares sums. */
     private static final int FEW_PREFIXES = 400;
 
-    /** Then it asks the rest too, or a busy one again. It is short because a bid may be waiting for the search. */
+    /** The least wait before it asks the rest too, or a busy one again. It is short because a bid may be waiting. */
     private static final Duration PAUSE = Duration.ofMillis(100);
+
+    /** The wait doubles each time that a validator is busy, up to this. */
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_STALL = Duration.ofSeconds(8);
 
@@ -106,7 +110,9 @@ final class EntrySearch {
                 () -> {
                     try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
                         var _ = thread.<Sample>invokeAll(
-                                List.of(() -> list(validator)), LONGEST_STALL.toNanos(), TimeUnit.NANOSECONDS);
+                                List.of(() -> list(validator, signatures())),
+                                LONGEST_STALL.toNanos(),
+                                TimeUnit.NANOSECONDS);
                     } catch (InterruptedException e) {
                         throw new CompletionException(e);
                     }
@@ -115,22 +121,37 @@ final class EntrySearch {
                 Thread::startVirtualThread);
     }
 
+    /**
+     * Asks a quorum, and another for each that fails. The rest can make up a quorum only once 2q - n have finished, and are
+     * asked if the others then take as long again. When all are slow, more questions and handshakes would slow them further.
+     */
     private void search(List<Integer> order, Duration patience, CompletionService<Sample> listings)
             throws InterruptedException {
+        List<Signature> signatures = signatures();
+        // Even if no quorum can be had, the rest may show an entry.
+        Duration restAfter = LONGEST_STALL.dividedBy(2);
         int asked = 0;
         while (!isOver() && leftNs(patience, began.stopwatchNs()) > 0) {
-            int wanted = leftNs(PAUSE, began.stopwatchNs()) > 0 ? cluster.quorum() + failures.size() : order.size();
+            int wanted = leftNs(restAfter, began.stopwatchNs()) > 0 ? cluster.quorum() + failures.size() : order.size();
             while (asked < Math.min(wanted, order.size())) {
                 int validator = order.get(asked++);
-                var _ = listings.submit(() -> list(validator));
+                var _ = listings.submit(() -> list(validator, signatures));
             }
-            Duration until = asked < order.size() && PAUSE.compareTo(patience) < 0 ? PAUSE : patience;
+            Duration until = asked < order.size() ? shorter(restAfter, patience) : patience;
             Future<Sample> listing =
                     listings.poll(Math.min(PAUSE.toNanos(), leftNs(until, began.stopwatchNs())), TimeUnit.NANOSECONDS);
             if (listing != null) {
                 count(listing);
             }
+            if (finished.size() >= cluster.overlap()) {
+                Duration taken = Duration.ofNanos(System.nanoTime() - began.stopwatchNs());
+                restAfter = shorter(restAfter, taken.multipliedBy(2).plus(PAUSE));
+            }
         }
+    }
+
+    private List<Signature> signatures() {
+        return EntryQuestion.signatures(cluster, auction.id(), key);
     }
 
     private void count(Future<Sample> listing) {
@@ -152,14 +173,16 @@ final class EntrySearch {
     }
 
     /** Takes all that one validator holds, and returns its clock. */
-    private Sample list(int validator) throws InterruptedException, ExecutionException {
+    private Sample list(int validator, List<Signature> signatures) throws InterruptedException, ExecutionException {
         // Those in which this validator may hold more, or none while its sums are wanted.
         BitSet groups = new BitSet();
         groups.set(0, findings.known().size() <= FEW_PREFIXES ? SlotPrefixes.GROUPS : 0);
+        boolean checked = false;
+        Duration pause = PAUSE;
         while (true) {
             SlotPrefixes known = findings.known();
-            EntryQuestion.Body body = question(validator, known, (BitSet) groups.clone());
-            byte[] signed = Wire.encode(EntryQuestion.sign(cluster, auction.id(), key, body));
+            EntryQuestion.Body body = question(validator, checked, known, (BitSet) groups.clone());
+            byte[] signed = Wire.encode(new EntryQuestion(key.verifyingKey(), body, signatures.get(validator - 1)));
             long askedNs = System.nanoTime();
             Reply reply = client.call(validator, shard, Call.post(Urls.ownEntries(auction.id()), signed))
                     .get();
@@ -169,11 +192,20 @@ final class EntrySearch {
             }
             if (reply.isBusy()) {
                 trouble = "validator " + validator + ": " + reply.problem();
-                Thread.sleep(PAUSE);
+                Thread.sleep(pause);
+                pause = shorter(pause.multipliedBy(2), LONGEST_PAUSE);
                 continue;
             }
             Replies.OwnEntries answer = reply.as(Replies.OwnEntries.class);
-            boolean news = findings.take(validator, answer);
+            Findings.Shown shown = findings.take(validator, answer);
+            if (shown == Findings.Shown.FORGERY) {
+                // A liar's lane can put one on an honest validator's disk, so it is a lie only once it has been
+                // checked.
+                Reader.verified(answer.entries(), !checked);
+                checked = true;
+                continue;
+            }
+            boolean news = shown == Findings.Shown.NEW_ENTRIES;
             if (news) {
                 advancedNs = System.nanoTime();
             }
@@ -191,14 +223,14 @@ final class EntrySearch {
     }
 
     /** About as many of the groups as fit one request. */
-    private EntryQuestion.Body question(int validator, SlotPrefixes known, BitSet groups) {
+    private EntryQuestion.Body question(int validator, boolean checked, SlotPrefixes known, BitSet groups) {
         SlotPrefixes prefixes = known.within(groups);
         while (prefixes.size() > Limits.KNOWN_PREFIXES) {
             groups.clear(groups.length() - 1);
             prefixes = prefixes.within(groups);
         }
         return new EntryQuestion.Body(
-                validator, auction.hasEnded(), RANDOM.nextLong(), groups.toByteArray(), prefixes.encode());
+                validator, auction.hasEnded(), checked, RANDOM.nextLong(), groups.toByteArray(), prefixes.encode());
     }
 
     private FoundEntries outcome() {
@@ -224,6 +256,10 @@ final class EntrySearch {
                 .filter(words -> Collections.frequency(refusals, words) >= cluster.overlap())
                 .findFirst()
                 .map(words -> new ClusterException(true, words));
+    }
+
+    private static Duration shorter(Duration one, Duration other) {
+        return one.compareTo(other) < 0 ? one : other;
     }
 
     private static long leftNs(Duration time, long sinceNs) {

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +27,17 @@ import java.util.stream.IntStream;
  * by one that 2q - n validators call the account's. Thread-safe.
  */
 final class Findings {
+    /** What an answer had. */
+    enum Shown {
+        NOTHING_NEW,
+        NEW_ENTRIES,
+        /** None of that answer's entries is taken. */
+        FORGERY
+    }
+
+    /** A page is checked in slices, which use every core and stop at the first forgery. */
+    private static final int SLICE = 256;
+
     private final Digest auction;
     private final int shard;
     private final int overlap;
@@ -33,6 +45,10 @@ final class Findings {
     private final Map<Integer, AuctionKeys> keysByValidator = new HashMap<>();
     private final BitSet denyingLines = new BitSet();
     private final Map<Digest, Entries> found = new LinkedHashMap<>();
+
+    /** Validators show the same entries at the same moment. Their answers take turns, so that each entry is checked once. */
+    private final Object checking = new Object();
+
     private volatile SlotPrefixes known;
 
     Findings(Digest auction, int shard, int overlap, VerifyingKey asker, Collection<Digest> knownSlots) {
@@ -48,28 +64,21 @@ final class Findings {
         return known;
     }
 
-    /**
-     * Says whether the answer had a new entry, and throws if one is forged. It waits until their keys are vouched for,
-     * which a liar's never are.
-     */
-    boolean take(int validator, Replies.OwnEntries answer) throws InterruptedException {
+    /** Takes an answer's new entries. It waits until their keys are vouched for, which a liar's never are. */
+    Shown take(int validator, Replies.OwnEntries answer) throws InterruptedException {
         Entries entries = Reader.verified(answer.entries(), answer.entries().count() <= Limits.OWN_ENTRIES);
         Map<Digest, Entries> news = new LinkedHashMap<>();
         IntStream.range(0, entries.count()).forEach(i -> news.put(entries.slot(auction, shard, i), entries.only(i)));
         Set<VerifyingKey> signers =
                 news.values().stream().map(entry -> entry.key(0)).collect(Collectors.toCollection(HashSet::new));
         awaitVouching(validator, answer, signers);
-        news.keySet().removeIf(slot -> known.has(SlotPrefixes.prefix(slot)));
         if (news.isEmpty()) {
-            return false;
+            return Shown.NOTHING_NEW;
         }
-        Entries all = Entries.concat(List.copyOf(news.values()));
-        Reader.verified(all, all.wellSigned(auction, shard).cardinality() == all.count());
-        synchronized (this) {
-            found.putAll(news);
-            known = known.plus(news.keySet().stream().mapToLong(SlotPrefixes::prefix));
+        synchronized (checking) {
+            news.keySet().removeIf(slot -> known.has(SlotPrefixes.prefix(slot)));
+            return news.isEmpty() ? Shown.NOTHING_NEW : check(news);
         }
-        return true;
     }
 
     synchronized boolean isEmpty() {
@@ -85,6 +94,22 @@ final class Findings {
                 denyingLines.cardinality() < overlap,
                 timeNs,
                 shortfall);
+    }
+
+    private Shown check(Map<Digest, Entries> news) {
+        List<Entries> slices = news.values().stream()
+                .gather(Gatherers.windowFixed(SLICE))
+                .map(Entries::concat)
+                .toList();
+        if (!slices.parallelStream()
+                .allMatch(slice -> slice.wellSigned(auction, shard).cardinality() == slice.count())) {
+            return Shown.FORGERY;
+        }
+        synchronized (this) {
+            found.putAll(news);
+            known = known.plus(news.keySet().stream().mapToLong(SlotPrefixes::prefix));
+        }
+        return Shown.NEW_ENTRIES;
     }
 
     private synchronized void awaitVouching(int validator, Replies.OwnEntries answer, Set<VerifyingKey> signers)

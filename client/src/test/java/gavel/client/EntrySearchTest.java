@@ -63,6 +63,51 @@ class EntrySearchTest extends OnScriptedCluster {
     }
 
     @Test
+    void aForgeryOnHonestDisksHidesNothing() {
+        byte[] forged = entry(KEY, 1).bytes();
+        forged[Entries.SIGNATURE_AT + 40]++;
+        Entries real = entry(KEY, 1);
+        servers.script = asked ->
+                asked.reply(page(isChecked(asked) ? real : Entries.concat(List.of(real, new Entries(forged))), false));
+        assertThat(search(List.of())).containsExactly(real);
+    }
+
+    @Test
+    void whenAllAreSlowNoMoreAreAsked() {
+        servers.script = _ -> {};
+        network.client()
+                .reader()
+                .entries(OPEN, "anna", KEY, List.of(), Duration.ofSeconds(2))
+                .join();
+        assertThat(servers.heard).isNotEmpty().hasSizeLessThanOrEqualTo(ScriptedCluster.QUORUM);
+    }
+
+    @Test
+    void busyValidatorsAreAskedEverMoreSeldom() {
+        servers.script = asked -> asked.fail(503, "too many requests are waiting");
+        network.client()
+                .reader()
+                .entries(OPEN, "anna", KEY, List.of(), Duration.ofSeconds(2))
+                .join();
+        assertThat(servers.heard).isNotEmpty().hasSizeLessThanOrEqualTo(6 * ScriptedCluster.QUORUM);
+    }
+
+    @Test
+    void asManyAsMayBeSilentAreReplaced() {
+        servers.script = asked -> {
+            if (asked.turn() >= ScriptedCluster.SIZE - ScriptedCluster.QUORUM) {
+                answer(asked, List.of(), List.of());
+            }
+        };
+        // Less than the time after which a search asks everyone in any case.
+        FoundEntries found = network.client()
+                .reader()
+                .entries(OPEN, "anna", KEY, List.of(), Duration.ofMillis(3_900))
+                .join();
+        assertThat(found.shortfall()).isEmpty();
+    }
+
+    @Test
     void fewerThanAQuorumProveNothing() {
         servers.script = asked -> {
             if (asked.turn() < ScriptedCluster.QUORUM - 1) {
@@ -116,6 +161,7 @@ class EntrySearchTest extends OnScriptedCluster {
         assertThat(client.clock().passedNs().orElseThrow()).isGreaterThanOrEqualTo(timeNs);
         assertThat(servers.heard).map(Asked::validator).doesNotHaveDuplicates();
         assertThat(servers.heard).map(Asked::path).containsOnly(Urls.ownEntries(AUCTION));
+        assertThat(servers.heard).noneMatch(EntrySearchTest::isChecked);
     }
 
     @Test
@@ -165,6 +211,10 @@ class EntrySearchTest extends OnScriptedCluster {
         return client.reader()
                 .entries(OPEN, "anna", KEY, known, Futures.PATIENCE)
                 .join();
+    }
+
+    private static boolean isChecked(Asked asked) {
+        return Wire.decode(EntryQuestion.class, asked.body()).body().checked();
     }
 
     private static Replies.OwnEntries page(Entries entries, boolean more) {

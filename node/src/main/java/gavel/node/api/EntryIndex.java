@@ -170,13 +170,15 @@ final class EntryIndex {
     Page page(List<VerifyingKey> keys, EntryQuestion.Body question, double start) {
         BitSet groups = BitSet.valueOf(question.groups());
         SlotPrefixes known = SlotPrefixes.decode(question.known());
-        return read(placesOf(keys)
-                .flatMap(places -> places.from((int) (start * places.count))
-                        .filter(place -> groups.get(SlotPrefixes.group(places.prefix(place)))
-                                && !known.has(places.prefix(place)))
-                        .mapToObj(place -> new Place(places, place)))
-                .limit(Limits.OWN_ENTRIES + 1)
-                .toList());
+        return read(
+                placesOf(keys)
+                        .flatMap(places -> places.from((int) (start * places.count))
+                                .filter(place -> groups.get(SlotPrefixes.group(places.prefix(place)))
+                                        && !known.has(places.prefix(place)))
+                                .mapToObj(place -> new Place(places, place)))
+                        .limit(Limits.OWN_ENTRIES + 1)
+                        .toList(),
+                question.checked());
     }
 
     private Stream<Places> placesOf(List<VerifyingKey> keys) {
@@ -189,7 +191,7 @@ final class EntryIndex {
                 .or(() -> disk.batch(source.batch()).map(StoredBatch::entries));
     }
 
-    private Page read(List<Place> unknown) {
+    private Page read(List<Place> unknown, boolean checked) {
         List<Place> read = new ArrayList<>();
         List<Entries> entries = new ArrayList<>();
         int most = Math.min(unknown.size(), Limits.OWN_ENTRIES);
@@ -203,6 +205,9 @@ final class EntryIndex {
                     entries.add(batch.get().only(unknown.get(next).index()));
                 }
             }
+        }
+        if (!checked) {
+            return new Page(Entries.concat(entries), next < unknown.size());
         }
         BitSet signed = Entries.concat(entries).wellSigned(disk.auction(), shard);
         IntStream.range(0, read.size())

@@ -30,7 +30,8 @@ import java.util.function.Supplier;
  *
  * <p>The core's thread only checks the asker's right, and hands over the batches that are new since the last question.
  * Unsettled auctions are indexed on a thread of their own, and ended ones on another, so that reading a past day from
- * the disk holds up no bidder.
+ * the disk holds up no bidder. Both take {@link Rests} while receipts are slow. Questions then wait, and those that
+ * find the queue full are refused before they are parsed.
  */
 final class OwnEntryRoute {
     private static final int OVERHEAD_BYTES = 4096;
@@ -50,20 +51,20 @@ final class OwnEntryRoute {
             32 << 20);
     private final FairQueue core;
 
-    private final FairQueue liveThread;
+    private final ReadingThread liveThread;
+    private final CheckedAskers askers;
     private final Map<Digest, EntryIndex> live = new HashMap<>();
-    private final TimeShares liveShares = new TimeShares(System::nanoTime);
 
-    private final FairQueue endedThread;
+    private final ReadingThread endedThread;
     private final EndedIndexes ended;
-    private final TimeShares endedShares = new TimeShares(System::nanoTime);
 
     OwnEntryRoute(Backend backend) {
         this.backend = backend;
         this.self = backend.validator().self();
         this.core = backend.queueForCore(Backend.TURN, WAITING_BYTES);
-        this.liveThread = backend.queueForOneThread("api-own-entries-", WAITING_BYTES);
-        this.endedThread = backend.queueForOneThread("api-past-entries-", WAITING_BYTES);
+        this.liveThread = new ReadingThread(backend, "api-own-entries-", WAITING_BYTES);
+        this.askers = new CheckedAskers((auction, question) -> question.verify(backend.cluster(), auction));
+        this.endedThread = new ReadingThread(backend, "api-past-entries-", WAITING_BYTES);
         this.ended = new EndedIndexes(backend);
     }
 
@@ -82,19 +83,15 @@ final class OwnEntryRoute {
         Digest auction = request.auction();
         bodies.read(
                 request,
-                body -> on(liveThread, request, body.length + OVERHEAD_BYTES, () -> {
+                body -> liveThread.run(request, body.length + OVERHEAD_BYTES, () -> {
                     Asked asked = check(auction, body);
                     request.on(core, asked.bytes(), () -> consider(request, asked));
                 }));
     }
 
-    private static void on(FairQueue thread, Request request, int bytes, Runnable step) {
-        request.on(thread, bytes, () -> request.survive(step));
-    }
-
     private Asked check(Digest auction, byte[] body) {
         EntryQuestion question = Request.parse("the question", () -> Wire.decode(EntryQuestion.class, body));
-        if (question.body().validator() != self.validator() || !question.verify(self.cluster(), auction)) {
+        if (question.body().validator() != self.validator() || !askers.isSigned(auction, question)) {
             throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator and auction");
         }
         EntryIndex index = live.get(auction);
@@ -165,10 +162,10 @@ final class OwnEntryRoute {
         List<Digest> unsettled =
                 backend.ledger().unsettled().stream().map(Auction::id).toList();
         List<Held> news = backend.validator().heldBatches(asked.auction(), asked.indexed());
-        on(liveThread, request, asked.bytes(), () -> {
+        liveThread.run(request, asked.bytes(), () -> {
             // Indexing serves every account, so it is charged to none.
             EntryIndex index = liveIndex(asked, unsettled, news);
-            answer(request, granted, liveShares, () -> index);
+            liveThread.reply(request, granted.account(), () -> answer(granted, index));
         });
     }
 
@@ -190,11 +187,10 @@ final class OwnEntryRoute {
         }
         int copies = backend.validator().cancelledCopies();
         Supplier<EntryIndex> index = () -> ended.of(auction.id(), auction.stage() == Stage.SETTLED, copies);
-        on(endedThread, request, granted.asked().bytes(), () -> answer(request, granted, endedShares, index));
-    }
-
-    private void answer(Request request, Granted granted, TimeShares shares, Supplier<EntryIndex> index) {
-        request.replyEncoded(request.encode(shares.run(granted.account(), () -> answer(granted, index.get()))));
+        endedThread.run(
+                request,
+                granted.asked().bytes(),
+                () -> endedThread.reply(request, granted.account(), () -> answer(granted, index.get())));
     }
 
     private Replies.OwnEntries answer(Granted granted, EntryIndex index) {

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Keeps each account to a quarter of one thread's time, after a first 2 s of work. For that thread alone. */
 final class TimeShares {
@@ -21,14 +20,13 @@ final class TimeShares {
         this.clockNs = clockNs;
     }
 
-    <T> T run(String account, Supplier<T> work) {
+    void run(String account, Runnable work) {
         long startNs = clockNs.getAsLong();
         long owedNs = Math.max(0, paidNs.getOrDefault(account, startNs) - startNs);
         if (owedNs > GRACE_NS) {
             throw Problem.busy(Overload.TIME_SHARE, "the account has asked too much; wait a moment");
         }
-        T result = work.get();
+        work.run();
         paidNs.put(account, startNs + owedNs + SHARES * (clockNs.getAsLong() - startNs));
-        return result;
     }
 }

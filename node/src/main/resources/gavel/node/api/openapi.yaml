@@ -171,8 +171,9 @@ paths:
       responses:
         "200":
           description: >-
-            The sums, if the question names no group. Otherwise up to 4,096 well-signed entries in those groups, certified
-            or not, whose prefixes it does not list. One validator may omit some, so unite the answers of q. The (2q - n)th
+            The sums, if the question names no group. Otherwise up to 4,096 entries in those groups, certified
+            or not, whose prefixes it does not list. They are known to be well signed only if it sets `checked`.
+            One validator may omit some, so unite the answers of q. The (2q - n)th
             highest of their clocks is the time by which to date an entry.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.OwnEntries"}}

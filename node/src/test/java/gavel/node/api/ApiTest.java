@@ -249,7 +249,7 @@ class ApiTest {
                 LocalRoster.EXCHANGE,
                 Times.nowNs(),
                 new Order.After(Long.MAX_VALUE, new Instruction.Suspend("boris", false)));
-        var question = new EntryQuestion.Body(1, false, 0, new byte[] {-1}, new byte[0]);
+        var question = new EntryQuestion.Body(1, false, true, 0, new byte[] {-1}, new byte[0]);
         Order cancel = Order.sign(
                 cluster,
                 LocalRoster.EXCHANGE,

@@ -36,7 +36,7 @@ class EntryIndexTest {
     private static final long SALT = 7;
 
     @Test
-    void anUncertifiedEntryIsGivenAndForgeriesUnderItsKeyAreNot(@TempDir Path folder) throws Exception {
+    void anUncertifiedEntryIsGivenAndForgeriesUnderItsKeyAreLeftOutOnRequest(@TempDir Path folder) throws Exception {
         Cluster cluster = LocalRoster.create(folder, 4, 3, 1).holdCeremony();
         Entries real = new Sealer(cluster, AUCTION)
                 .seal(
@@ -78,14 +78,15 @@ class EntryIndexTest {
 
             SlotPrefixes known = new SlotPrefixes(LongStream.of(SlotPrefixes.prefix(real.slot(AUCTION, 0, 0))));
             assertThat(index.sums(KEYS, SALT)).isNotEqualTo(known.sums(SALT));
-            assertThat(firstPage(index).entries()).isEqualTo(real);
+            assertThat(firstPage(index, false).entries()).isEqualTo(all);
+            assertThat(firstPage(index, true).entries()).isEqualTo(real);
             assertThat(index.sums(KEYS, SALT)).isEqualTo(known.sums(SALT));
         }
     }
 
-    private static EntryIndex.Page firstPage(EntryIndex index) {
+    private static EntryIndex.Page firstPage(EntryIndex index, boolean checked) {
         BitSet groups = new BitSet();
         groups.set(0, SlotPrefixes.GROUPS);
-        return index.page(KEYS, new EntryQuestion.Body(1, false, SALT, groups.toByteArray(), new byte[0]), 0);
+        return index.page(KEYS, new EntryQuestion.Body(1, false, checked, SALT, groups.toByteArray(), new byte[0]), 0);
     }
 }

@@ -206,7 +206,7 @@ class OwnEntriesTest extends OnFourNodes {
     void aValidatorThatHasNotLoggedTheEndDoesNotAnswerAsIfItHad() throws Exception {
         Digest auction = list("ending", Duration.ofHours(1)).sealer().auction();
         EntryQuestion afterEnd = EntryQuestion.sign(
-                cluster, auction, ANNA, new EntryQuestion.Body(1, true, 1, new byte[0], new byte[0]));
+                cluster, auction, ANNA, new EntryQuestion.Body(1, true, true, 1, new byte[0], new byte[0]));
         assertThat(ask(auction, afterEnd).body()).contains("503", "has not ended here");
         exchange.cancel(auction, "storm").outcome().join();
         assertThat(ask(auction, afterEnd).body()).doesNotContain("has not ended here");
@@ -222,6 +222,7 @@ class OwnEntriesTest extends OnFourNodes {
         for (EntryQuestion bad : List.of(
                 question(auction, 2),
                 question(Digest.ZERO, 1),
+                new EntryQuestion(good.key(), good.body(), question(auction, 2).signature()),
                 new EntryQuestion(BORIS.verifyingKey(), good.body(), good.signature()))) {
             assertThat(ask(auction, bad).statusCode()).isEqualTo(401);
         }
@@ -229,7 +230,7 @@ class OwnEntriesTest extends OnFourNodes {
 
     private static EntryQuestion question(Digest auction, int validator) {
         return EntryQuestion.sign(
-                cluster, auction, ANNA, new EntryQuestion.Body(validator, false, 1, new byte[0], new byte[0]));
+                cluster, auction, ANNA, new EntryQuestion.Body(validator, false, true, 1, new byte[0], new byte[0]));
     }
 
     private static HttpResponse<String> ask(Digest auction, EntryQuestion question) throws Exception {

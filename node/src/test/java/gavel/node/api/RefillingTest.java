@@ -162,7 +162,7 @@ class RefillingTest {
 
     private static int askForOwnEntries(HttpClient http, Cluster cluster, Digest auction) {
         EntryQuestion question = EntryQuestion.sign(
-                cluster, auction, ANNA, new EntryQuestion.Body(LAST, false, 1, new byte[0], new byte[0]));
+                cluster, auction, ANNA, new EntryQuestion.Body(LAST, false, true, 1, new byte[0], new byte[0]));
         return http.sendAsync(
                         HttpRequest.newBuilder(PlainHttp.address(cluster, LAST, Urls.ownEntries(auction)))
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(question)))

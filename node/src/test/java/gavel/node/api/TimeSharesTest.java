@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -16,9 +18,12 @@ class TimeSharesTest {
     @Test
     void anAccountThatHasUsedItsShareWaitsAndOthersDoNot() {
         shares.run("greedy", () -> nowNs.addAndGet(3 * SECOND_NS));
-        assertThatThrownBy(() -> shares.run("greedy", () -> 1)).hasMessageContaining("asked too much");
-        assertThat(shares.run("modest", () -> 1)).isOne();
+        List<String> served = new ArrayList<>();
+        assertThatThrownBy(() -> shares.run("greedy", () -> served.add("too soon")))
+                .hasMessageContaining("asked too much");
+        shares.run("modest", () -> served.add("modest"));
         nowNs.addAndGet(SECOND_NS);
-        assertThat(shares.run("greedy", () -> 1)).isOne();
+        shares.run("greedy", () -> served.add("greedy"));
+        assertThat(served).containsExactly("modest", "greedy");
     }
 }
