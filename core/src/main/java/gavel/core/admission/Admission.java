@@ -201,7 +201,7 @@ public final class Admission {
         if (entry.lot(0) >= auction.get().listing().lots().size()) {
             return Optional.of(Reason.UNKNOWN_LOT);
         }
-        if (auction.get().hasLines() && entry.isOld()) {
+        if (auction.get().hasLines() && !entry.isAdmissible()) {
             return Optional.of(Reason.OUTDATED_ENTRY);
         }
         Bidders bidders = auction.get().bidders();

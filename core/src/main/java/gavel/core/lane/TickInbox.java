@@ -146,7 +146,7 @@ public final class TickInbox {
      */
     private boolean mayCount(StoredBatch stored) {
         Entries entries = stored.entries();
-        return takesEntries ? stored instanceof Batch && !entries.isOld() : replica.absorb(stored.carried());
+        return takesEntries ? stored instanceof Batch && entries.isAdmissible() : replica.absorb(stored.carried());
     }
 
     private Check check(int sender, Votes list) {

@@ -33,6 +33,7 @@ final class CurrentLayout implements Layout {
     private static final byte VERSION = 3;
     private static final byte BID = 1;
     private static final byte WITHDRAWAL = 2;
+    private static final byte COMMIT = 3;
     private static final Offsets OFFSETS =
             new Offsets(KEY_AT, LINE_AT, MARK_AT, U_AT, BODY_AT, PROOF_AT, SIGNATURE_AT, SIZE);
 
@@ -64,6 +65,23 @@ final class CurrentLayout implements Layout {
                 .putLong(mark);
     }
 
+    /** The same for a commit, with no tag yet. */
+    static void putCommitHeader(ByteBuffer out, long revision, VerifyingKey key, Commit commit) {
+        out.put(VERSION)
+                .put(COMMIT)
+                .putChar((char) 0)
+                .putInt(commit.count())
+                .putLong(revision)
+                .put(key.bytes())
+                .putLong(0)
+                .putLong(0)
+                .put(commit.slots().bytes());
+    }
+
+    static boolean isCommit(byte[] bytes, int at) {
+        return bytes[at] == VERSION && bytes[at + KIND_AT] == COMMIT;
+    }
+
     @Override
     public Offsets offsets() {
         return OFFSETS;
@@ -76,10 +94,17 @@ final class CurrentLayout implements Layout {
             return Optional.of("has format version " + Byte.toUnsignedInt(bytes[at]) + ", not " + VERSION);
         }
         if (!isSealed(bytes, at) && !isWithdrawal(bytes, at)) {
-            return Optional.of("is neither a bid nor a withdrawal");
+            return Optional.of("is not a bid, a withdrawal or a commit");
         }
-        if (!isZero(bytes, at + INDEX_AT, at + REVISION_AT) || !isZero(bytes, at + TAG_AT, at + LINE_AT)) {
-            return Optional.of("is a member of a set, which this release does not know");
+        int index = ByteBuffer.wrap(bytes).getInt(at + INDEX_AT);
+        if (index < 0 || (index > 0 && isZero(bytes, at + TAG_AT, at + LINE_AT))) {
+            return Optional.of("has an index that is negative, or one with no set's tag");
+        }
+        if (isCommit(bytes, at) && (index == 0 || lot(bytes, at) != 0 || depositCents(bytes, at) != 0)) {
+            return Optional.of("is a commit, so must have members, and no lot or deposit");
+        }
+        if (isPlain(bytes, at) && !isZero(bytes, at + TAG_AT, at + LINE_AT)) {
+            return Optional.of("is in a set, so must name a line");
         }
         if (!isZero(bytes, at + LINK_AT, at + SIGNATURE_AT)) {
             return Optional.of("has a link, which this release does not know");
@@ -101,7 +126,7 @@ final class CurrentLayout implements Layout {
 
     @Override
     public boolean isSealed(byte[] bytes, int at) {
-        return bytes[at + KIND_AT] == BID;
+        return bytes[at + KIND_AT] == BID || isCommit(bytes, at);
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Lane entries (bids and withdrawals) laid end to end, read in place: a day is a few thousand arrays, not millions of
@@ -46,6 +47,9 @@ public record Entries(byte[] bytes) {
 
     /** The mark of an entry with no reference. */
     public static final long NO_MARK = 0;
+
+    /** The tag of an entry in no set. */
+    public static final long NO_TAG = 0;
 
     public static final Entries NONE = new Entries(new byte[0]);
 
@@ -80,6 +84,11 @@ public record Entries(byte[] bytes) {
         return layout(bytes) instanceof OldLayout;
     }
 
+    /** Whether validators take entries of these forms. They take no sets until the tally knows them. */
+    public boolean isAdmissible() {
+        return !isOld() && IntStream.range(0, count()).allMatch(index -> tag(index) == NO_TAG);
+    }
+
     public int entrySize() {
         return sizeIn(bytes);
     }
@@ -106,9 +115,33 @@ public record Entries(byte[] bytes) {
         return layout(bytes).isWithdrawal(bytes, at(index));
     }
 
-    /** Whether it has an amount, as a bid or a replacement does. */
+    /** Whether it has a ciphertext, as a bid and a commit do. */
     public boolean isSealed(int index) {
         return layout(bytes).isSealed(bytes, at(index));
+    }
+
+    /** What all entries of its set have in common, or {@link #NO_TAG}. */
+    public long tag(int index) {
+        return isOld() ? NO_TAG : ByteBuffer.wrap(bytes).getLong(at(index) + TAG_AT);
+    }
+
+    /** Whether it is a bid or a withdrawal that counts only with the rest of its set. */
+    public boolean isMember(int index) {
+        return tag(index) != NO_TAG && !isCommit(index);
+    }
+
+    /** A member's place in its set, from 0. */
+    public int memberIndex(int index) {
+        return ByteBuffer.wrap(bytes).getInt(at(index) + INDEX_AT);
+    }
+
+    /** A commit belongs to no lot and is on no line. */
+    public boolean isCommit(int index) {
+        return CurrentLayout.isCommit(bytes, at(index));
+    }
+
+    public Commit commit(int index) {
+        return new Commit(ByteBuffer.wrap(bytes).getInt(at(index) + INDEX_AT), Digest.read(bytes, at(index) + LINE_AT));
     }
 
     /** The lot's position in the listing. */
@@ -134,7 +167,7 @@ public record Entries(byte[] bytes) {
 
     /** This entry's place on its line, given its slot. */
     public Precedence precedence(int index, Digest slot) {
-        return new Precedence(revision(index), isWithdrawal(index), slot);
+        return new Precedence(revision(index), tag(index), isWithdrawal(index), slot);
     }
 
     /** The {@link KeySecrets#mark mark} of its reference. In an old entry it means nothing. */

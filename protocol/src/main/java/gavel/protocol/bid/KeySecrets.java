@@ -15,6 +15,7 @@ public final class KeySecrets {
     private static final Domain MARK = new Domain("reference-mark");
     private static final Domain LINE = new Domain("further-line");
     private static final Domain SALT = new Domain("entry-salt");
+    private static final Domain TAG = new Domain("set-tag");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
 
     private final Digest seed;
@@ -52,6 +53,12 @@ public final class KeySecrets {
         sha.update(fresh);
         sha.update(content.encode());
         return Digest.read(sha.digest(), 0).w0();
+    }
+
+    /** A set's tag, given the salted headers of its members. Those cover the contents, so two sets never share a member. */
+    long tag(byte[] members) {
+        MessageDigest sha = withHeader(TAG, members, 0);
+        return Digest.read(sha.digest(members), 0).w0() | 1;
     }
 
     /** The r of the entry whose header starts here. */

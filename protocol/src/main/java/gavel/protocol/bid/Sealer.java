@@ -4,6 +4,7 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.Cluster;
@@ -73,6 +74,10 @@ public record Sealer(Cluster cluster, Digest auction) {
             return new Value(bidder, lot, line, revision, mark, Optional.empty(), Money.ZERO);
         }
 
+        Content content() {
+            return new Content(amount.orElse(Money.ZERO).cents(), megawatts);
+        }
+
         public Value withMegawatts(int quantity) {
             return new Value(bidder, lot, line, revision, mark, amount, deposit, quantity);
         }
@@ -94,6 +99,44 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** The same, but not even the key can read the amounts before the close. */
     public Entries sealWriteOnly(List<Value> values, RandomGenerator random) {
         return seal(values, true, random);
+    }
+
+    /** A set's entries. Send the commit only once every member has its receipt. */
+    public record SealedSet(Entries members, Entries commit) {}
+
+    /** Seals values that are to count together or not at all. They must have one bidder and one revision. */
+    public SealedSet sealSet(List<Value> values, boolean writeOnly, RandomGenerator random) {
+        Value first =
+                values.stream().findFirst().orElseThrow(() -> new IllegalArgumentException("a set needs a member"));
+        Bidder bidder = first.bidder();
+        VerifyingKey key = bidder.key().verifyingKey();
+        if (!values.stream()
+                .allMatch(value -> value.bidder().key().verifyingKey().equals(key)
+                        && value.revision().equals(first.revision()))) {
+            throw new IllegalArgumentException("a set's members must have one key and one revision");
+        }
+        KeySecrets secrets = new KeySecrets(bidder.key(), auction);
+        ByteBuffer out = ByteBuffer.wrap(saltedHeaders(values, random));
+        long tag = secrets.tag(out.array());
+        for (int i = 0; i < values.size(); i++) {
+            out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
+        }
+        putCiphertexts(out.array(), bidsAmong(values, out.array(), writeOnly, random), random);
+        List<Digest> slots = IntStream.range(0, values.size())
+                .mapToObj(i -> Entries.slot(auction, bidder.shard(), out.array(), i * Entries.SIZE))
+                .toList();
+
+        ByteBuffer commit = ByteBuffer.allocate(Entries.SIZE);
+        CurrentLayout.putCommitHeader(commit, first.revision().value(), key, Commit.of(slots));
+        commit.putLong(Entries.TAG_AT, tag);
+        Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(commit.array(), 0);
+        putCiphertexts(commit.array(), List.of(new Unsealed(0, bidder.shard(), new Content(0, 0), r)), random);
+        return new SealedSet(
+                sign(out.array(), Collections.nCopies(values.size(), bidder)), sign(commit.array(), List.of(bidder)));
+    }
+
+    public SealedSet sealSet(List<Value> values, RandomGenerator random) {
+        return sealSet(values, false, random);
     }
 
     /** The cents of what {@link #read} gives. */
@@ -184,8 +227,14 @@ public record Sealer(Cluster cluster, Digest auction) {
     }
 
     private Entries seal(List<Value> values, boolean writeOnly, RandomGenerator random) {
+        byte[] bytes = saltedHeaders(values, random);
+        putCiphertexts(bytes, bidsAmong(values, bytes, writeOnly, random), random);
+        return sign(bytes, values.stream().map(Value::bidder).toList());
+    }
+
+    /** Room for the values' entries, with all of each header. */
+    private byte[] saltedHeaders(List<Value> values, RandomGenerator random) {
         ByteBuffer out = ByteBuffer.allocate(values.size() * Entries.SIZE);
-        List<Unsealed> bids = new ArrayList<>();
         for (int i = 0; i < values.size(); i++) {
             Value value = values.get(i);
             int at = i * Entries.SIZE;
@@ -198,18 +247,27 @@ public record Sealer(Cluster cluster, Digest auction) {
                     value.deposit(),
                     value.line(),
                     value.mark());
-            Content content = new Content(value.amount().orElse(Money.ZERO).cents(), value.megawatts());
             KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
             byte[] fresh = new byte[Digest.SIZE];
             random.nextBytes(fresh);
-            out.putLong(at + Entries.SALT_AT, secrets.salt(out.array(), at, content, fresh));
+            out.putLong(at + Entries.SALT_AT, secrets.salt(out.array(), at, value.content(), fresh));
+        }
+        return out.array();
+    }
+
+    private List<Unsealed> bidsAmong(List<Value> values, byte[] headers, boolean writeOnly, RandomGenerator random) {
+        List<Unsealed> bids = new ArrayList<>();
+        for (int i = 0; i < values.size(); i++) {
+            Value value = values.get(i);
+            int at = i * Entries.SIZE;
             if (value.amount().isPresent()) {
-                Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(out.array(), at);
-                bids.add(new Unsealed(at, value.bidder().shard(), content, r));
+                Scalar r = writeOnly
+                        ? Scalar.random(random)
+                        : new KeySecrets(value.bidder().key(), auction).randomness(headers, at);
+                bids.add(new Unsealed(at, value.bidder().shard(), value.content(), r));
             }
         }
-        putCiphertexts(out.array(), bids, random);
-        return sign(out.array(), values.stream().map(Value::bidder).toList());
+        return bids;
     }
 
     /** A bid whose header has been written at this offset. */

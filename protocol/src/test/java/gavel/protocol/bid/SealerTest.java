@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,25 @@ class SealerTest {
                 sealer.sealWriteOnly(List.of(bid(anna, 50)), new Random(7)).ciphertext(0);
         assertThat(one.u()).isEqualTo(other.u());
         assertThat(Arrays.copyOfRange(one.body(), 16, 32)).isNotEqualTo(Arrays.copyOfRange(other.body(), 16, 32));
+    }
+
+    @Test
+    void aSetIsCompleteOnlyWithExactlyItsMembers() {
+        List<Sealer.Value> values = List.of(
+                bid(anna, 190), Sealer.Value.withdrawal(anna, 1, Line.FIRST, NOW, Entries.NO_MARK), bid(anna, 50));
+        Sealer.SealedSet set = sealer.sealSet(values, random);
+        Entries all = Entries.concat(
+                List.of(set.members(), sealer.sealSet(values, random).members()));
+        Function<int[], Optional<int[]>> among =
+                candidates -> set.commit().commit(0).members(candidates, all::memberIndex, i -> all.slot(MONDAY, 0, i));
+
+        assertThat(new Scrutiny(cluster.key(), MONDAY, 0).of(Entries.concat(List.of(all, set.commit()))))
+                .allMatch(finding -> finding.flaw().isEmpty());
+        assertThat(sealer.readBack(anna.key(), set.members())).containsExactly(190, NONE, 50);
+        assertThat(set.commit().tag(0)).isEqualTo(all.tag(2)).isNotEqualTo(all.tag(3));
+        assertThat(among.apply(new int[] {2, 0, 1, 0}).orElseThrow()).containsExactly(0, 1, 2);
+        assertThat(among.apply(new int[] {0, 0, 2})).isEmpty();
+        assertThat(among.apply(new int[] {0, 4, 2})).isEmpty();
     }
 
     @Test

@@ -378,7 +378,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
             bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 3)
                     .on("liars \\{")
-                    .in("core.lane.TickInbox", "!entries.isOld()", "true"),
+                    .in("core.lane.TickInbox", "entries.isAdmissible()", "true"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
                     .in(
                             "core.bidding.Lanes",
