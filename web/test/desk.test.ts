@@ -213,7 +213,7 @@ test("the desk re-prices and withdraws from a file, after a preview", async () =
   await market.gavel("exchange", "cancel", "repriced", "--reason", "Done");
 });
 
-test("without a quorum the desk says so, goes on taking instructions, and sends them again", async (t) => {
+test("without a quorum the desk says so, goes on taking instructions, and sends them again", async () => {
   const desk = await openAt(first);
   await send(desk, "north,1900", "east,1800");
   (await market.freezer([3, 4]))("SIGKILL");
@@ -238,11 +238,8 @@ test("without a quorum the desk says so, goes on taking instructions, and sends 
 
   await market.gavel("cluster", "up");
   await row(desk, "north", "Withdrawn").waitFor();
-  await row(desk, "south", "Receipt, but in doubt").waitFor();
+  await row(desk, "south", "Sealed").waitFor();
   await row(desk, "east", "1,800.00", "Replaced").waitFor();
   await desk.getByText("No receipt yet").first().waitFor({ state: "detached" });
   await desk.getByText("lost their quorum").waitFor({ state: "detached" });
-  await t.test("a new bid from the outage is confirmed without the trader", { todo: "it has no date" }, () =>
-    row(desk, "south", "Sealed").waitFor(PROMPTLY),
-  );
 });

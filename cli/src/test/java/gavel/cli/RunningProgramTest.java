@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Weather.Fault;
 import gavel.client.Futures;
+import gavel.client.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
@@ -24,20 +25,19 @@ import gavel.protocol.Money;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program that keeps its {@link Bids}, as the desk does, while commands are given on another machine. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -56,7 +56,7 @@ class RunningProgramTest {
         Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
         player = new Player(venue, "hydro", 10_000, close);
         other = player.bareKey(player.home);
-        bids = bidsGiven(InstantSource.system());
+        bids = bidsGiven(Moment::now);
     }
 
     @AfterEach
@@ -67,7 +67,7 @@ class RunningProgramTest {
     @Test
     void itLearnsOfTheSettlement() {
         place("north", 200, 500);
-        Bids idle = bidsGiven(InstantSource.system());
+        Bids idle = bidsGiven(Moment::now);
         assertThat(player.charged()).containsExactly("north 200");
         assertThat(bids.refresh(Progress.NONE)).extracting(OwnBid::describe).containsExactly("won");
         assertThatThrownBy(() -> idle.place(List.of(wish("south", 200, 500)), false, Progress.NONE))
@@ -128,9 +128,6 @@ class RunningProgramTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without a read it cannot know of the withdrawal, and its instruction is the later one",
-            withExceptions = History.WrongCharge.class)
     void itsReplacementInAnOutageRevivesNoWithdrawnBid() {
         place("north", 100, 500);
         elsewhere("bid withdraw north");
@@ -140,9 +137,6 @@ class RunningProgramTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without a read it cannot know that a new bid has taken the line",
-            withExceptions = History.WrongCharge.class)
     void itsChangeInAnOutageHitsNoNewBidOfAnotherMachine() {
         place("north", 100, 500);
         elsewhere("bid withdraw north");
@@ -150,6 +144,31 @@ class RunningProgramTest {
         player.during(Set.of(Fault.OUTAGE), () -> replace("north", 190));
         bids.resend(Progress.NONE);
         chargedOnly("north 70");
+    }
+
+    @Test
+    void aBidThatItStoresInAnOutageIsConfirmedByAResend() {
+        bids.refresh(Progress.NONE);
+        player.during(Set.of(Fault.OUTAGE), () -> place("north", 200, 500));
+        bids.resend(Progress.NONE);
+        assertThat(bids.stored()).extracting(OwnBid::describe).containsExactly("acknowledged");
+        assertThat(bids.hasUnfinished()).isFalse();
+    }
+
+    @Test
+    void itsLowerPriceOverridesAnUnseenOneThoughNoReadSucceedsBeforeTheClose() {
+        place("north", 100, 500);
+        player.run(other, Set.of(Fault.HELD), List.of("bid", "replace", "north", "190"));
+        venue.advanceTo(player.close().minusSeconds(8));
+        bids.refresh(Progress.NONE);
+        assertThat(player.deliver(1)).isOne();
+        Outcome outcome = player.during(Set.of(Fault.UNREAD), () -> {
+            Outcome unread = replace("north", 50);
+            Futures.await(venue.client().reader().end(unread.auction().id()));
+            return unread;
+        });
+        assertThat(outcome.rows()).extracting(Outcome.Row::verdict).containsExactly(Verdict.UNCONFIRMED);
+        chargedOnly("north 50");
     }
 
     @Test
@@ -164,7 +183,7 @@ class RunningProgramTest {
     @Test
     void aChangeThatWasHeldUpDoesNotOverrideOneThatWasGivenAfterIt() {
         place("north", 100, 500);
-        Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
+        Bids heldUp = bidsGiven(byAClockAhead(Duration.ZERO));
         assertThat(player.run(player.home, "bid replace north 90").exit()).isZero();
         assertThat(heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE)
                         .rows())
@@ -176,7 +195,7 @@ class RunningProgramTest {
     @Test
     void norOneThatAnotherMachineWasGivenAfterIt() throws InterruptedException {
         place("north", 100, 500);
-        Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
+        Bids heldUp = bidsGiven(byAClockAhead(Duration.ZERO));
         Thread.sleep(CLEARLY_LATER);
         elsewhere("bid withdraw north");
         elsewhere("bid place north 90");
@@ -190,28 +209,25 @@ class RunningProgramTest {
     @Test
     void anEarlierChangeDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
         place("north", 100, 500);
-        Instant byFastClock = Instant.now().plus(CLEARLY_LATER.multipliedBy(2));
-        bidsGiven(InstantSource.fixed(byFastClock))
+        bidsGiven(byAClockAhead(CLEARLY_LATER.multipliedBy(2)))
                 .replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE);
         Thread.sleep(CLEARLY_LATER);
-        Bids heldUp = bidsGiven(InstantSource.fixed(Instant.now()));
+        Bids heldUp = bidsGiven(byAClockAhead(Duration.ZERO));
         Thread.sleep(CLEARLY_LATER);
         heldUp.replace(List.of(repricing("north", 50)), Consent.NONE, Progress.NONE);
         chargedOnly("north 50");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a change from an outage has no other date than the machine's",
-            withExceptions = History.WrongCharge.class)
     void aChangeFromAnOutageDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
         place("north", 100, 500);
-        Instant byFastClock = Instant.now().plus(CLEARLY_LATER);
-        Bids first = bidsGiven(InstantSource.fixed(byFastClock));
+        Supplier<Moment> byFastClock = byAClockAhead(CLEARLY_LATER);
+        Bids first = bidsGiven(byFastClock);
         player.during(
                 Set.of(Fault.OUTAGE),
                 () -> first.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE));
-        Bids heldUp = bidsGiven(InstantSource.fixed(byFastClock.minusMillis(1)));
+        Moment setBack = new Moment(byFastClock.get().wallNs() - 1_000_000, System.nanoTime());
+        Bids heldUp = bidsGiven(() -> setBack);
         Thread.sleep(CLEARLY_LATER);
         heldUp.replace(List.of(repricing("north", 50)), Consent.NONE, Progress.NONE);
         chargedOnly("north 50");
@@ -269,15 +285,17 @@ class RunningProgramTest {
         assertThat(player.charged()).containsExactlyInAnyOrder("north 30", "north 20 lost", "north 20 lost");
     }
 
-    private Bids bidsGiven(InstantSource given) {
+    private Bids bidsGiven(Supplier<Moment> given) {
         return new Trader(venue.newClient(), AccountFolder.open(player.home), given).bids(player.auction());
     }
 
+    private static Supplier<Moment> byAClockAhead(Duration ahead) {
+        Moment now = Moment.now();
+        return () -> new Moment(now.wallNs() + ahead.toNanos(), now.stopwatchNs());
+    }
+
     private void chargedOnly(String... meant) {
-        List<String> charged = player.charged();
-        if (!charged.equals(List.of(meant))) {
-            throw new History.WrongCharge(player.story() + "The result has " + charged);
-        }
+        assertThat(player.charged()).as(player::story).containsExactly(meant);
     }
 
     private void elsewhere(String command) {

@@ -104,6 +104,15 @@ public final class Client implements AutoCloseable {
         loop.execute(() -> links.values().forEach(Links::close));
     }
 
+    /** Runs the action on the library's thread, unless the client is closed by then. */
+    void after(long delayNs, Runnable action) {
+        var _ = loop.after(delayNs, () -> {
+            if (!closed) {
+                action.run();
+            }
+        });
+    }
+
     /** One request to one process, with no retry. */
     CompletableFuture<Reply> call(int validator, int shard, Call call) {
         if (!cluster().has(validator)) {

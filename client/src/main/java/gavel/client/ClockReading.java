@@ -11,13 +11,6 @@ import java.util.stream.Collectors;
  * (2q - n)th highest is no later than an honest one. In a quorum's answers it is also no earlier than an honest one.
  */
 final class ClockReading {
-    /** This machine's two clocks at one moment. */
-    record Moment(long wallNs, long stopwatchNs) {
-        static Moment now() {
-            return new Moment(Times.nowNs(), System.nanoTime());
-        }
-    }
-
     /** One validator's time, which it read between two readings of the stopwatch. */
     record Sample(int validator, long clockNs, long askedNs, long answeredNs) {
         Sample {
@@ -33,9 +26,6 @@ final class ClockReading {
             return clockNs + now.stopwatchNs() - askedNs;
         }
     }
-
-    /** A stopwatch stands still in sleep. The wall clock then moves against it, as it also does when it is set. */
-    private static final Duration STEP = Duration.ofMillis(100);
 
     /** A validator whose clock is off by more holds up receipts, or the close, for longer than a trader waits. */
     private static final Duration ASTRAY = Duration.ofSeconds(5);
@@ -62,12 +52,12 @@ final class ClockReading {
     }
 
     Duration age(Moment now) {
-        return Duration.ofNanos(now.stopwatchNs() - began.stopwatchNs());
+        return began.until(now);
     }
 
     /** Whether the stopwatch has run all the time since. */
     boolean isRunning(Moment now) {
-        return Math.abs(now.wallNs() - began.wallNs() - age(now).toNanos()) < STEP.toNanos();
+        return began.runsTo(now);
     }
 
     /** The latest time that some honest validator's clock is known to have passed. */

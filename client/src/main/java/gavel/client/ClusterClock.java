@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.client.ClockReading.Moment;
 import gavel.client.ClockReading.Sample;
 import gavel.client.net.Call;
 import gavel.protocol.Cluster;
@@ -62,6 +61,14 @@ public final class ClusterClock {
     /** Says which validators' clocks were far from the others' at the last reading, if any were. They can hold up receipts. */
     public Optional<String> strays() {
         return latest.flatMap(reading -> reading.strays(Moment.now()));
+    }
+
+    /** Runs the work on a thread of its own at this time of the validators', unless that has passed or the client is closed by then. */
+    public void at(long timeNs, Runnable work) {
+        long delayNs = timeNs - guessNs();
+        if (delayNs > 0) {
+            client.after(delayNs, () -> Thread.startVirtualThread(work));
+        }
     }
 
     /** The estimate without asking, which is this machine's time until there is a reading. */

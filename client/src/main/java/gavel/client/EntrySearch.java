@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.client.ClockReading.Moment;
 import gavel.client.ClockReading.Sample;
 import gavel.client.net.Call;
 import gavel.client.net.Links;

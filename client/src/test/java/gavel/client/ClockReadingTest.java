@@ -2,7 +2,6 @@ package gavel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.ClockReading.Moment;
 import gavel.client.ClockReading.Sample;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -107,7 +107,7 @@ abstract class Changing extends Sending {
                         step.line(),
                         step.lot(),
                         row.verdict() == Verdict.DONE
-                                ? "The line is withdrawn, so one that is still on its way will not count."
+                                ? "The line is withdrawn, so a bid that is still on its way to it will not count."
                                 : "The line's withdrawal is not confirmed.");
     }
 

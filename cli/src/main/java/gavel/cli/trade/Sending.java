@@ -8,6 +8,7 @@ import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Moment;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
@@ -19,7 +20,6 @@ import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import java.io.UncheckedIOException;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,7 @@ abstract class Sending extends TraderAction {
     @Mixin
     private AuctionOption which;
 
-    private final InstantSource typed = new Moment(InstantSource.system());
+    private final Moment typed = Moment.now();
 
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
@@ -52,7 +52,7 @@ abstract class Sending extends TraderAction {
 
     /** A command that is held up must not override one that was typed after it. */
     @Override
-    final InstantSource given() {
+    final Moment given() {
         return typed;
     }
 

@@ -3,11 +3,11 @@ package gavel.cli.trade;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.client.Client;
+import gavel.client.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Caveats;
 import gavel.client.trader.Trader;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -33,8 +33,8 @@ public abstract class TraderAction extends ClusterAction {
     protected abstract Exit run(Client client, Trader trader) throws Exception;
 
     /** When the trader's instructions date from. */
-    InstantSource given() {
-        return InstantSource.system();
+    Moment given() {
+        return Moment.now();
     }
 
     /** Passes on what the states of the bids do not say, and returns the exit code that it calls for. */
@@ -55,6 +55,6 @@ public abstract class TraderAction extends ClusterAction {
 
     @Override
     protected final Exit run(Client client) throws Exception {
-        return run(client, new Trader(client, folder.open(), given()));
+        return run(client, new Trader(client, folder.open(), this::given));
     }
 }

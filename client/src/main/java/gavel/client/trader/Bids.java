@@ -122,12 +122,12 @@ public final class Bids {
     public boolean hasUnfinished() {
         return auction.present().equals(auction)
                 && auction.info().stage() != Stage.SETTLED
-                && hasOwn((line, word) -> line.awaits(word) || line.hasUnsharedChange());
+                && (hasWordsToSend() || hasOwn((line, _) -> line.hasUnsharedChange()));
     }
 
     /**
-     * Sends this folder's last words that have no receipt, but not those on their way already. It makes no new revision, so
-     * it overrides nothing said since. Once bidding has closed, it only asks. A cancelled listing's changes go to the next.
+     * Sends this folder's last words that have no receipt, but not those on their way already. Each is dated when it was given,
+     * so it overrides nothing said since. Once bidding has closed, it only asks. A cancelled listing's changes go to the next.
      */
     public void resend(Progress progress) {
         if (!hasUnfinished()) {
@@ -166,11 +166,15 @@ public final class Bids {
     }
 
     /** A waiting bid's replacement is due once another machine has placed the old amount, which only a read shows. */
+    private boolean hasWordsToSend() {
+        return hasOwn(LineView::awaits) || !auction.undated().isEmpty();
+    }
+
     private void finish(Progress progress) {
-        if (!hasOwn(LineView::awaits)) {
+        if (!hasWordsToSend()) {
             var _ = read(progress);
         }
-        if (hasOwn(LineView::awaits)) {
+        if (hasWordsToSend()) {
             new Command(trader, Consent.NONE, progress, Futures.PATIENCE).finish(auction);
         }
     }
@@ -192,7 +196,7 @@ public final class Bids {
 
     /** A row needs no key, so it is asked for even if the entries could not be. */
     private Survey.Reading read(Progress progress) {
-        if (auction.look(view -> view.present().readNs() == 0)) {
+        if (auction.look(view -> view.present().lastRead().isEmpty())) {
             // A new machine has every receipt to fetch, and a shared read tells nobody how far it is.
             var _ = new ListingRead(trader, auction.info()).read(progress);
         }

@@ -114,8 +114,7 @@ final class Carrying {
                 word.amount,
                 deposit(word),
                 view.reference(word),
-                word.sealed.map(Fact.Sealed::givenNs).orElse(0L),
-                !word.isUntimed()));
+                word.origin()));
     }
 
     Money deposit(Word word) {

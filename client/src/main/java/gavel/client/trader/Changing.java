@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.trader.Origin.Reach;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -104,7 +105,9 @@ final class Changing {
                     .toList();
             String reference = reference(name, old);
             Optional<Money> amount = Optional.of(row.amount());
-            planner.say(line, amount, deposit, old.mark, reference);
+            // A bid that has yet to be compared with the lot's other lines still has to be at its new amount.
+            int twins = old.origin().unread().map(Origin.Unread::twins).orElse(0);
+            planner.say(line, amount, deposit, old.mark, reference, Reach.ITS_BID, twins);
             Action action = sameAmount && deposit.equals(kept) ? Action.KEEP : Action.REPLACE;
             return Optional.of(Planner.step(action, line, reference, amount, deposit, slips));
         });
@@ -168,7 +171,9 @@ final class Changing {
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
         long mark = old.map(word -> word.mark)
                 .orElseGet(() -> planner.mark(line.id().lot(), reference));
-        planner.say(line, Optional.empty(), Money.ZERO, mark, reference);
+        boolean namesBid = !name.reference().isEmpty()
+                || !(name.which().isEmpty() || name.which().equals(line.id().lot()));
+        planner.say(line, Optional.empty(), Money.ZERO, mark, reference, namesBid ? Reach.ITS_BID : Reach.ITS_LINE, 0);
         return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());
     }
 

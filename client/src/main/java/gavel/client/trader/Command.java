@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.ClusterException;
+import gavel.client.Moment;
 import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.protocol.api.AuctionInfo;
@@ -20,7 +21,7 @@ final class Command {
     private static final Duration BRIEF = Duration.ofSeconds(1);
 
     private static final Duration BRIEF_NEAR_CLOSE = Duration.ofMillis(250);
-    private static final Duration NEAR_CLOSE = Duration.ofSeconds(10);
+    static final Duration NEAR_CLOSE = Duration.ofSeconds(10);
 
     /** The same for a preview, and for a request that the folder alone would refuse. */
     private static final Duration LONGER = Duration.ofSeconds(2);
@@ -31,8 +32,12 @@ final class Command {
      * @param sealed those that it made
      */
     record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed) {
-        List<Word> words() {
-            return Stream.concat(sealed.stream(), planned.resends().stream()).toList();
+        /** Its words as they were last sealed, but for those that cannot go yet. */
+        List<Word> toSend() {
+            return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
+                    .map(word -> view.line(word.id).lastSealOf(word))
+                    .filter(word -> view.counts(word) && !word.isHeldBack())
+                    .toList());
         }
     }
 
@@ -41,22 +46,20 @@ final class Command {
     private final Consent consent;
     private final Progress progress;
     private final Duration patience;
-    private final long givenNs;
-    private final long stopwatchNs;
+    private final Moment given;
 
     Command(Trader trader, Consent consent, Progress progress, Duration patience) {
         this.consent = consent;
         this.progress = progress;
         this.patience = patience;
-        this.givenNs = trader.givenNs();
-        this.stopwatchNs = System.nanoTime() - Math.max(0, Times.nowNs() - givenNs);
+        this.given = trader.given();
     }
 
     Plan plan(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, true);
         OwnAuction auction = read.auction();
-        Planner.Planned planned = auction.trader.stores.look(() -> Planner.plan(
-                auction.setting(read.soFar(), request instanceof Request.Place, givenNs, age()), request, consent));
+        Planner.Planned planned =
+                auction.trader.stores.look(() -> Planner.plan(auction.setting(read.soFar(), given), request, consent));
         var _ = auction.trader.stores.flush();
         return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt());
     }
@@ -74,24 +77,54 @@ final class Command {
             var _ = addressed.trader.stores.flush();
             throw refusal(stored.planned(), reading);
         }
+        if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
+            dateOnceRead(stored, read.answer());
+        }
         Outcome outcome = deliver(stored);
         return needsRenewal(stored, request, outcome) ? renew(stored.auction(), request, outcome) : outcome;
     }
 
-    /** Sends the folder's own last words that have no receipt. It reads first only if it has to. */
+    /** Sends the folder's own last words that have no receipt or no date. It reads first only if it has to. */
     void finish(OwnAuction auction) {
         Survey.Reading reading = auction.canPlan() ? auction.survey.last() : Survey.await(auction.survey.start());
-        if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, reading, false, Planner::finishing));
+        List<Word> undated = auction.undated();
+        if (!undated.isEmpty()) {
+            auction.finishBeforeTheClose();
+            reading = Survey.await(auction.survey.start(), brief(auction));
+            auction.date(undated, reading, given);
         }
+        sendUnfinished(auction, reading);
+        if (reading.shortfall().isPresent() && auction.undated().size() < undated.size()) {
+            sendUnfinished(auction, reading);
+        }
+    }
+
+    private void sendUnfinished(OwnAuction auction, Survey.Reading reading) {
+        if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
+            var _ = deliver(store(auction, reading, Planner::finishing));
+        }
+    }
+
+    /** The read that came too late is the soonest that can date the words, and the close may not wait for another. */
+    private void dateOnceRead(Stored stored, CompletableFuture<Survey.Reading> late) {
+        OwnAuction auction = stored.auction();
+        auction.finishBeforeTheClose();
+        var _ = late.thenAcceptAsync(
+                reading -> {
+                    if (reading.shortfall().isEmpty()) {
+                        auction.date(stored.sealed(), reading, given);
+                        auction.sender.send(stored.toSend(), Progress.NONE, Duration.ZERO);
+                    }
+                },
+                Thread::startVirtualThread);
     }
 
     private Read read(OwnAuction addressed, Request request, boolean preview) {
         OwnAuction auction = route(addressed, request);
         requireOpen(auction, request);
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
-        boolean hasBeenRead =
-                auction.canPlan() && auction.look(view -> view.present().readNs() > 0);
+        boolean hasBeenRead = auction.canPlan()
+                && auction.look(view -> view.present().lastRead().isPresent());
         boolean mayGoUnread = isChange(request)
                 || auction.survey.wasEverWhole()
                 || consent.kinds().contains(Slip.Kind.UNREAD)
@@ -106,44 +139,46 @@ final class Command {
         return new Read(auction, answer, reading);
     }
 
-    private Duration age() {
-        return Duration.ofNanos(System.nanoTime() - stopwatchNs);
-    }
-
     private static Duration brief(OwnAuction auction) {
         long nowNs = auction.trader.client.clock().runningNs().orElseGet(Times::nowNs);
         return auction.info().closeNs() - nowNs < NEAR_CLOSE.toNanos() ? BRIEF_NEAR_CLOSE : BRIEF;
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
-        return store(
-                auction, reading, request instanceof Request.Place, setting -> Planner.plan(setting, request, consent));
+        return store(auction, reading, setting -> Planner.plan(setting, request, consent));
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    private Stored store(
-            OwnAuction auction, Survey.Reading reading, boolean placing, Function<Setting, Planner.Planned> planner) {
+    private Stored store(OwnAuction auction, Survey.Reading reading, Function<Setting, Planner.Planned> planner) {
         auction.sender.collect();
         return auction.store.write(() -> {
-            Setting setting = auction.setting(reading, placing, givenNs, age());
+            Setting setting = auction.setting(reading, given);
             Planner.Planned planned = planner.apply(setting);
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
-            List<Fact.Sealed> sealed = auction.trader.sealing(auction.id).seal(drafts, auction.key(), setting);
+            List<Fact.Sealed> sealed = auction.trader
+                    .sealing(auction.id)
+                    .seal(drafts, auction.key(), setting.terms(), setting.writeOnly());
             return new Stored(
                     auction, planned, sealed.stream().map(auction.store::add).toList());
         });
     }
 
-    private Outcome deliver(Stored stored) {
-        OwnAuction auction = stored.auction();
-        List<Word> words = auction.look(
-                view -> stored.words().stream().filter(view::counts).toList());
+    private Survey.Reading sendAndRead(OwnAuction auction, List<Word> words) {
         auction.sender.send(words, progress, patience);
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         // An answer shows that validators are there, and then a true word is worth the wait.
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
-        Survey.Reading reading = Survey.await(answer, answered ? patience : BRIEF);
+        return Survey.await(answer, answered ? patience : BRIEF);
+    }
+
+    private Outcome deliver(Stored stored) {
+        OwnAuction auction = stored.auction();
+        List<Word> sent = stored.toSend();
+        Survey.Reading first = sendAndRead(auction, sent);
+        auction.date(stored.sealed(), first, given);
+        List<Word> dated = stored.toSend();
+        Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> {
@@ -163,14 +198,12 @@ final class Command {
         });
     }
 
-    /** Whether it was sealed without the validators' time, or for a key or a listing that has since proved to be out of use. */
+    /** Whether it was sealed for a key or a listing that has since proved to be out of use. */
     private static boolean needsRenewal(Stored stored, Request request, Outcome outcome) {
         OwnAuction auction = stored.auction();
         return outcome.caveats().doubt().isEmpty()
                 && route(auction, request).info().stage() == Stage.OPEN
-                && auction.look(view -> stored.sealed().stream()
-                        .anyMatch(word -> !view.counts(word)
-                                || (word.isUntimed() && stored.planned().said().contains(word.id))));
+                && auction.look(view -> stored.sealed().stream().anyMatch(word -> !view.counts(word)));
     }
 
     /** Gives the request once more, dated when it was first given, for the very bids that it meant then. */

@@ -9,7 +9,6 @@ import java.util.Optional;
  *
  * @param amount empty in a withdrawal
  * @param reference the text behind the mark, if the folder has it
- * @param givenNs with {@code timed}, as in {@link Fact.Sealed}
  */
 record Draft(
         LineId id,
@@ -18,8 +17,7 @@ record Draft(
         Optional<Money> amount,
         Money deposit,
         String reference,
-        long givenNs,
-        boolean timed) {
+        Origin origin) {
     @Override
     public String toString() {
         return "a value of " + id;

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.Moment;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -21,15 +22,9 @@ public sealed interface Fact {
     /** What one write holds. */
     record Batch(List<Fact> facts) {}
 
-    /**
-     * An entry that this folder sealed. The outbox has nothing else.
-     *
-     * @param givenNs when the trader asked for it, by this machine's clock. It is 0 in a copy of another folder's word
-     * @param timed whether its revision is the validators' time then, and not that of an older read
-     */
+    /** An entry that this folder sealed. The outbox has nothing else. */
     @Tag(1)
-    record Sealed(Entries entry, String lot, Optional<Money> amount, String reference, long givenNs, boolean timed)
-            implements Fact {}
+    record Sealed(Entries entry, String lot, Optional<Money> amount, String reference, Origin origin) implements Fact {}
 
     /** An entry that validators showed. If the folder lacked its key, it may get that later and read the amount then. */
     @Tag(2)
@@ -58,11 +53,21 @@ public sealed interface Fact {
     /**
      * A quorum was read at this time of the validators'.
      *
+     * @param at when that time had passed
      * @param voided the keys whose entries are out of the listing
      * @param unshown how many entries the folder lacks, if the listing is from before lines
      */
     @Tag(8)
-    record Read(long timeNs, List<VerifyingKey> voided, boolean hasLines, int unshown) implements Fact {}
+    record Read(long timeNs, Moment at, List<VerifyingKey> voided, boolean hasLines, int unshown) implements Fact {
+        /** A stopwatch gains less than one part in so many. */
+        private static final int DRIFT = 10_000;
+
+        /** A time of the validators' that has passed by then, if the stopwatch has run since. */
+        long passedNs(Moment now) {
+            long elapsedNs = at.until(now).toNanos();
+            return timeNs + elapsedNs - elapsedNs / DRIFT;
+        }
+    }
 
     /** A quorum was read after the listing's end. The count shows if the folder has lost an entry since. */
     @Tag(9)

@@ -62,6 +62,18 @@ final class LineView {
         return words.subList(0, words.indexOf(word) + 1);
     }
 
+    /** The words that override this one, highest first. */
+    Stream<Word> above(Word word) {
+        return words.stream().takeWhile(other -> !other.equals(word));
+    }
+
+    /** What {@link Dating} has put in the word's place, or else the word. */
+    Word lastSealOf(Word word) {
+        return word.isUntimed()
+                ? above(word).filter(word::hasOriginOf).findFirst().orElse(word)
+                : word;
+    }
+
     /** The words that this one overrides, highest first. */
     Stream<Word> below(Word word) {
         return words.stream().dropWhile(other -> !other.equals(word)).skip(1);
@@ -79,7 +91,7 @@ final class LineView {
 
     /** Whether a bid of a cancelled listing has a change that other machines may not see when they place it again. */
     boolean hasUnsharedChange() {
-        return (view.isOpen() || view.auction().stage() == Stage.CANCELLED)
+        return view.takesChanges()
                 && top().filter(top -> !top.isShared() && !top.wasRefusedForItself() && !view.isVoid(top))
                         .isPresent()
                 && words.stream()
@@ -89,9 +101,13 @@ final class LineView {
                         .isPresent();
     }
 
-    /** Whether its last word has to be given again, since it had no time. */
+    /** Whether its last word lacks its date, or has a receipt only without it. */
     boolean isUntimed() {
-        return view.isOpen() && top().filter(Word::isUntimed).isPresent();
+        return view.isOpen()
+                && top().filter(top -> top.isUntimed()
+                                || firm.filter(it -> it.isUntimed() && it.hasOriginOf(top))
+                                        .isPresent())
+                        .isPresent();
     }
 
     /** The highest bid that stands if just the right entries in doubt arrive. */
@@ -201,7 +217,7 @@ final class LineView {
     /** A listing that the folder has never read, as for lack of its key, is not an empty one. */
     private boolean mayBePlacedUnseen(Word word) {
         return view.age(word) > 0
-                && view.present().readNs() == 0
+                && view.present().lastRead().isEmpty()
                 && view.auction().stage() != Stage.CANCELLED;
     }
 
@@ -227,7 +243,8 @@ final class LineView {
                         : "it has not been placed again since the postponement");
     }
 
-    private boolean continues(Word later, Word earlier) {
+    /** Whether the two words are about one bid, if nothing lies between them. */
+    boolean continues(Word later, Word earlier) {
         boolean sameReference = later.mark == earlier.mark
                 || (!later.reference.isEmpty() && later.reference.equals(view.reference(earlier)));
         return later.isWithdrawal() ? sameReference : sameReference && !earlier.isWithdrawal();

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.ClusterException;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
+import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
@@ -85,6 +86,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Entries are worth keeping even without a quorum, since each bears the account's signature. */
     private FoundEntries take(FoundEntries found, CompletableFuture<Terms> terms) {
+        Moment now = Moment.now();
         List<Fact> facts = new ArrayList<>();
         if (found.entries().count() > 0 || found.shortfall().isEmpty()) {
             Listing listing = Futures.join(terms).listing();
@@ -95,7 +97,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         int unshown = found.hasLines() ? 0 : found.entries().count();
         found.timeNs()
                 .ifPresent(timeNs ->
-                        facts.add(new Fact.Read(timeNs, List.copyOf(found.voided()), found.hasLines(), unshown)));
+                        facts.add(new Fact.Read(timeNs, now, List.copyOf(found.voided()), found.hasLines(), unshown)));
         return trader.stores.look(() -> {
             facts.forEach(store()::learn);
             if (auction.hasEnded() && found.shortfall().isEmpty()) {

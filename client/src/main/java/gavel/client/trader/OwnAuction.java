@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterClock;
 import gavel.client.ClusterException;
+import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
@@ -10,11 +11,15 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
@@ -24,6 +29,7 @@ final class OwnAuction {
     final Stores.Store store;
     final Sender sender;
     final Survey survey;
+    private final AtomicBoolean finishesBeforeTheClose = new AtomicBoolean();
 
     OwnAuction(Trader trader, Digest id) {
         this.trader = trader;
@@ -78,32 +84,53 @@ final class OwnAuction {
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
     }
 
-    /** @param placing whether the request is for new bids */
-    Setting setting(Survey.Reading reading, boolean placing, long givenNs, Duration age) {
+    Setting setting(Survey.Reading reading, Moment given) {
         View view = view();
-        ClusterClock clock = trader.client.clock();
-        long readNs = view.listings().stream().mapToLong(Words::readNs).max().orElse(0);
-        // A change is meant to override what the folder has not seen, but a new bid must give way to that.
-        Timing timing = placing && reading.shortfall().isPresent()
-                ? new Timing(givenNs, age, readNs, false)
-                : new Timing(
-                        givenNs,
-                        age,
-                        Math.max(readNs, clock.passedNs().orElse(0)),
-                        clock.runningNs().isPresent());
         return new Setting(
                 view,
                 view.present().terms().orElseThrow(),
                 new KeySecrets(key(), id),
                 trader.catalogue.admitted().deposit(),
                 funds(reading, Optional.of(id)),
-                timing,
+                timing(view, reading, given),
                 reading.doubt()
                         .filter(_ -> !survey.wasEverWhole())
                         .map(why -> "the account's bids could not be read, so a new one may double one of them: " + why)
                         .or(() -> unreadListing(view)),
                 unreadEarlier(view),
                 trader.writeOnly);
+    }
+
+    /** The folder's words that wait for a read. */
+    List<Word> undated() {
+        return look(view -> view.listings().stream()
+                .flatMap(listing -> listing.untimed().stream())
+                .filter(word -> Dating.isDue(view, word))
+                .toList());
+    }
+
+    /**
+     * Stores what {@link Dating} makes of the words, each in its own listing, and sends nothing.
+     *
+     * @param reading of a read that began after they were given
+     */
+    void date(List<Word> words, Survey.Reading reading, Moment given) {
+        // A listing that has a successor does not show all that has been said.
+        if (present().equals(this)) {
+            words.stream()
+                    .filter(Word::isUntimed)
+                    .collect(Collectors.groupingBy(word -> word.listing))
+                    .forEach((listing, some) -> date(listing, some, reading, given));
+        }
+    }
+
+    /** From now on, undated words get two more tries: one that can still wait for a read, and one in the last call. */
+    void finishBeforeTheClose() {
+        if (!finishesBeforeTheClose.getAndSet(true)) {
+            for (Duration left : List.of(Command.NEAR_CLOSE, Timing.LAST_CALL.minusMillis(100))) {
+                trader.client.clock().at(info().closeNs() - left.toNanos(), () -> new Bids(this).resend(Progress.NONE));
+            }
+        }
     }
 
     /** Call {@link Stores#flush} first, outside the look, for the notes. */
@@ -130,6 +157,45 @@ final class OwnAuction {
         Optional<String> doubt =
                 reading.shortfall().filter(it -> !it.isRefusal()).map(ClusterException::getMessage);
         return new Caveats(doubt, excess, alerts, notes);
+    }
+
+    private void date(Words listing, List<Word> words, Survey.Reading reading, Moment given) {
+        Stores.Store home = trader.stores.of(listing.auction());
+        sender.collect();
+        try {
+            var _ = home.write(() -> {
+                View view = view();
+                Dating dating = new Dating(view, timing(view, reading, given));
+                List<Draft> drafts = words.stream()
+                        .flatMap(word -> dating.follow(word).stream())
+                        .toList();
+                return view.key().flatMap(trader.keys::find).stream()
+                        .flatMap(key -> trader
+                                .sealing(listing.auction())
+                                .seal(drafts, key, listing.terms().orElseThrow(), trader.writeOnly)
+                                .stream())
+                        .map(home::add)
+                        .toList();
+            });
+        } catch (UncheckedIOException _) {
+            // The words stay undated, and so unconfirmed. Throwing would say that they were never stored.
+        }
+    }
+
+    /** Without a read, the time comes from the folder's last one, whichever process made that. */
+    private Timing timing(View view, Survey.Reading reading, Moment given) {
+        ClusterClock clock = trader.client.clock();
+        boolean read = reading.shortfall().isEmpty();
+        Optional<Fact.Read> last = view.listings().stream()
+                .flatMap(listing -> listing.lastRead().stream())
+                .max(Comparator.comparingLong(Fact.Read::timeNs));
+        long passedNs = Math.max(
+                last.map(Fact.Read::timeNs).orElse(0L), clock.passedNs().orElse(0));
+        Moment now = Moment.now();
+        return last.filter(it -> !read && it.at().runsTo(now))
+                .map(it -> new Timing(given, now, it.passedNs(now), true, false))
+                .orElseGet(
+                        () -> new Timing(given, now, passedNs, clock.runningNs().isPresent(), read));
     }
 
     private boolean hasOldBids() {

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.trader.Origin.Reach;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -72,6 +73,7 @@ final class Placing {
         private final Map<Said, Set<LineView>> everSaid = new HashMap<>();
         private final Map<Map.Entry<Twins, Optional<Money>>, Iterator<LineView>> unmatched = new HashMap<>();
         private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
+        private final Map<Twins, Integer> rowsWith = new HashMap<>();
         private final Map<Twins, Integer> nextTwin = new HashMap<>();
         private final Map<String, Money> amountByReference = new HashMap<>();
         private final Map<Long, Word> wantedByMark = new HashMap<>();
@@ -122,6 +124,7 @@ final class Placing {
         void place(List<Integer> rows) {
             List<Integer> left = new ArrayList<>();
             for (int row : rows) {
+                rowsWith.merge(twins(wishes.get(row)), 1, Integer::sum);
                 String line = wishes.get(row).line();
                 if (line.isEmpty()) {
                     left.add(row);
@@ -213,8 +216,15 @@ final class Placing {
                                 "amount",
                                 "this bid has been replaced, and "
                                         + check.obstacle().get()));
-            } else if (stands && top.isUntimed()) {
-                planner.say(line, top.amount, carrying.deposit(top), top.mark, view.reference(top));
+            } else if (stands && top.isUntimed() && !Dating.isDue(view, top)) {
+                planner.say(
+                        line,
+                        top.amount,
+                        carrying.deposit(top),
+                        top.mark,
+                        view.reference(top),
+                        Reach.NOTHING,
+                        rowsLike(wish));
             } else {
                 carrying.finish(line, top);
             }
@@ -339,10 +349,17 @@ final class Placing {
                     Optional.of(amount),
                     deposit.orElseThrow(),
                     planner.mark(lot, wish.reference()),
-                    wish.reference());
+                    wish.reference(),
+                    Reach.NOTHING,
+                    rowsLike(wish));
             Step step = Planner.step(
                     Action.PLACE, line, wish.reference(), Optional.of(amount), deposit.orElseThrow(), slips);
             steps.put(row, step.placedBeside(beside, line.isLive()));
+        }
+
+        /** How many of the lot's lines may have the row's words. It is 0 for any number, where the trader chose the line. */
+        private int rowsLike(Wish wish) {
+            return wish.line().isEmpty() ? rowsWith.getOrDefault(twins(wish), 0) : 0;
         }
 
         private boolean hasHad(LineView line, Wish wish) {

@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import gavel.client.trader.Origin.Reach;
+import gavel.client.trader.Origin.Unread;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Listing;
@@ -121,24 +123,29 @@ final class Planner {
 
     /**
      * Gives the line a new last word, unless it has had a later one while this request waited. Only what the request itself
-     * says may come here: an older instruction that got a new date could override what was said in between.
+     * says may come here: an older instruction that got a new date could override what was said in between. Without a read, it
+     * goes just above what has been seen, and {@link Dating} does the rest.
+     *
+     * @param twins as in {@link Unread}
      */
-    void say(LineView line, Optional<Money> amount, Money deposit, long mark, String reference) {
+    void say(
+            LineView line, Optional<Money> amount, Money deposit, long mark, String reference, Reach reach, int twins) {
         Timing timing = setting.timing();
-        if (line.top().filter(timing::isBefore).isEmpty()) {
-            said.add(line.id());
-            drafts.put(
-                    line.id(),
-                    new Draft(
-                            line.id(),
-                            above(line, timing.revision()),
-                            mark,
-                            amount,
-                            deposit,
-                            reference,
-                            timing.givenNs(),
-                            timing.timed()));
+        if (line.top().filter(timing::isBefore).isPresent()) {
+            return;
         }
+        boolean takesDate = timing.read()
+                || reach == Reach.ITS_LINE
+                || (reach == Reach.ITS_BID && timing.isLastCall(view.auction().closeNs()));
+        Optional<Unread> unread = Optional.of(
+                        new Unread(timing.timed() ? timing.dateNs() : 0, reach, takesDate ? 0 : twins))
+                .filter(_ -> !takesDate || !timing.timed());
+        Revision least = takesDate ? timing.revision() : new Revision(Revision.LEAST);
+        Revision revision = line.top().map(top -> above(top, least)).orElse(least);
+        said.add(line.id());
+        drafts.put(
+                line.id(),
+                new Draft(line.id(), revision, mark, amount, deposit, reference, new Origin(timing.given(), unread)));
     }
 
     boolean hasSaid(LineView line) {
@@ -146,10 +153,8 @@ final class Planner {
     }
 
     /** Only a thief would use the highest revision. A withdrawal still overrides it. */
-    Revision above(LineView line, Revision revision) {
-        return revision.above(Math.min(
-                Revision.MOST - 1,
-                line.top().map(top -> top.precedence.revision()).orElse(0L)));
+    static Revision above(Word word, Revision revision) {
+        return revision.above(Math.min(Revision.MOST - 1, word.precedence.revision()));
     }
 
     long mark(String lot, String reference) {

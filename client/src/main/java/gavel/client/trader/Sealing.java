@@ -35,30 +35,25 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
         }
     }
 
-    List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Setting setting) {
+    List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
         Sealer sealer = new Sealer(cluster, auction);
         Sealer.Bidder bidder = new Sealer.Bidder(key, shard);
         return inRuns(drafts, run -> {
             List<Sealer.Value> values = run.stream()
                     .map(draft -> new Sealer.Value(
                             bidder,
-                            setting.terms().position(draft.id().lot()),
+                            terms.position(draft.id().lot()),
                             draft.id().line(),
                             draft.revision(),
                             draft.mark(),
                             draft.amount(),
                             draft.deposit()))
                     .toList();
-            Entries entries = setting.writeOnly() ? sealer.sealWriteOnly(values, RANDOM) : sealer.seal(values, RANDOM);
+            Entries entries = writeOnly ? sealer.sealWriteOnly(values, RANDOM) : sealer.seal(values, RANDOM);
             return IntStream.range(0, run.size()).mapToObj(i -> {
                 Draft draft = run.get(i);
                 return new Fact.Sealed(
-                        entries.only(i),
-                        draft.id().lot(),
-                        draft.amount(),
-                        draft.reference(),
-                        draft.givenNs(),
-                        draft.timed());
+                        entries.only(i), draft.id().lot(), draft.amount(), draft.reference(), draft.origin());
             });
         });
     }

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Moment;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all that an answer about one auction rests on: the account, and its entries in that auction's listings and in every
- * other that is unsettled. Callers share a read, but never one that began before they asked. Thread-safe.
+ * other that is unsettled. Callers share a read, but never one that began before they asked. A whole read also dates the words
+ * that were waiting for one when it began. Thread-safe.
  */
 final class Survey {
     /**
@@ -100,7 +102,12 @@ final class Survey {
     private void serve() {
         for (var read = take(); read.isPresent(); read = take()) {
             try {
+                OwnAuction own = trader.auction(auction);
+                List<Word> undated = own.undated();
                 last = read();
+                if (last.shortfall().isEmpty()) {
+                    own.date(undated, last, Moment.now());
+                }
                 everWhole |= last.shortfall().isEmpty();
                 read.get().complete(last);
             } catch (RuntimeException | Error e) {

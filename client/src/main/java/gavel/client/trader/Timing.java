@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.Moment;
 import gavel.protocol.bid.Revision;
 import java.time.Duration;
 
@@ -7,31 +8,40 @@ import java.time.Duration;
  * When a request was given. One that is held up, as by a slow read or a paused process, keeps that date, so that it does not
  * override what the trader has said meanwhile.
  *
- * @param givenNs by this machine's clock
- * @param age how long ago that was
- * @param passedNs the latest validators' time that is known to have passed
- * @param timed whether that is the time now, and not that of an old read
+ * @param passedNs the latest validators' time that is known to have passed by {@code now}
+ * @param timed whether that is their time now, and not that of an old read
+ * @param read whether a quorum has shown the account's entries since the request was given
  */
-record Timing(long givenNs, Duration age, long passedNs, boolean timed) {
+record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean read) {
+    /** So near the close, a change cannot wait for a read and then be sent again. */
+    static final Duration LAST_CALL = Duration.ofSeconds(3);
+
     /** Two machines' readings of the validators' time differ a little, and an earlier word must not pass for a later one. */
     private static final Duration LEEWAY = Duration.ofMillis(100);
 
-    /** A process that had slow answers may know the validators' time only to within this. */
-    private static final Duration STALE_READING = Duration.ofSeconds(1);
+    /** The request's date. Unless it is timed, this is only a time that had passed by then. */
+    long dateNs() {
+        return timed ? passedNs - Math.max(0, given.until(now).minus(LEEWAY).toNanos()) : passedNs;
+    }
 
     Revision revision() {
-        return Revision.at(timed ? passedNs - Math.max(0, age.minus(LEEWAY).toNanos()) : passedNs);
+        return Revision.at(dateNs());
+    }
+
+    boolean isLastCall(long closeNs) {
+        return passedNs < closeNs && closeNs - passedNs <= LAST_CALL.toNanos();
     }
 
     /** Whether the word was given while this request waited. One that is dated after now was given by a wrong clock. */
     boolean isBefore(Word word) {
-        long other = word.precedence.revision();
-        if (word.sealed.isPresent() && word.sealed.get().givenNs() != 0) {
-            // In one folder the machine's clock is finer, but it may have been set back since the word was given.
-            long laterNs = word.sealed.get().givenNs() - givenNs;
-            boolean clearlyEarlier = !word.isUntimed() && other < revision().value() - STALE_READING.toMillis();
-            return laterNs > 0 && laterNs <= age.toNanos() && !clearlyEarlier;
+        Moment other = word.origin().given();
+        // The wall clock may have been set on one side of the word, and the other then shows that the stopwatch is this
+        // one.
+        if (other.runsTo(given) || given.runsTo(other) || other.runsTo(now)) {
+            return given.until(other).isPositive();
         }
-        return other > revision().value() && other <= Revision.at(passedNs).value();
+        long revision = word.precedence.revision();
+        return revision > revision().value()
+                && revision <= Revision.at(passedNs).value();
     }
 }

@@ -2,19 +2,19 @@ package gavel.client.trader;
 
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.LotResult;
 import gavel.wire.Digest;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * One account at work on one cluster. Thread-safe. A mistake in what is asked throws IllegalArgumentException, and
@@ -29,19 +29,19 @@ public final class Trader {
     final Catalogue catalogue;
 
     private final AccountFolder folder;
-    private final InstantSource given;
+    private final Supplier<Moment> given;
     private final Map<Digest, OwnAuction> auctions = new ConcurrentHashMap<>();
 
     public Trader(Client client, AccountFolder folder) {
-        this(client, folder, InstantSource.system());
+        this(client, folder, Moment::now);
     }
 
     /** @param given says when a request was given. Of two that overlap, the later stands */
-    public Trader(Client client, AccountFolder folder, InstantSource given) {
+    public Trader(Client client, AccountFolder folder, Supplier<Moment> given) {
         this(client, folder, given, false);
     }
 
-    private Trader(Client client, AccountFolder folder, InstantSource given, boolean writeOnly) {
+    private Trader(Client client, AccountFolder folder, Supplier<Moment> given, boolean writeOnly) {
         this.client = client;
         this.folder = folder;
         this.given = given;
@@ -55,7 +55,7 @@ public final class Trader {
 
     /** One whose amounts nobody can read back with the key. Only its own folder has them until the close. */
     public static Trader writeOnly(Client client, AccountFolder folder) {
-        return new Trader(client, folder, InstantSource.system(), true);
+        return new Trader(client, folder, Moment::now, true);
     }
 
     public String name() {
@@ -132,8 +132,8 @@ public final class Trader {
         return new Sealing(client.cluster(), auction, shard);
     }
 
-    long givenNs() {
-        return Times.toNs(given.instant());
+    Moment given() {
+        return given.get();
     }
 
     private AccountInfo account(BiFunction<String, SigningKey, CompletableFuture<AccountInfo>> read) {

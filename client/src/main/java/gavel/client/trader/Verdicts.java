@@ -6,6 +6,7 @@ import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,11 @@ final class Verdicts {
             "the listing was cancelled, and no validator takes this change until the auction is"
                     + " listed again. Until one does, another machine may place the bid again as it was";
 
+    private static final String UNSEEN =
+            "it was given while no quorum answered, and another machine's instruction overrides it";
+    private static final String DOUBLED =
+            "it was given while no quorum answered, and is taken back since another machine had placed the same bid";
+
     private record Judged(Verdict verdict, Optional<String> why) {
         Judged(Verdict verdict, String why) {
             this(verdict, Optional.of(why));
@@ -31,6 +37,9 @@ final class Verdicts {
     private final Optional<String> doubt;
     private final Optional<String> strays;
     private final Map<LineId, Word> words = new HashMap<>();
+
+    /** The lines of new bids that {@link Dating} has taken back. */
+    private final Set<LineId> doubled = new HashSet<>();
 
     private final Set<LineId> shown;
 
@@ -45,7 +54,13 @@ final class Verdicts {
         this.strays = strays;
 
         this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toSet());
-        Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> words.put(word.id, word));
+        Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> {
+            Word last = view.line(word.id).lastSealOf(word);
+            words.put(word.id, last);
+            if (last.isWithdrawal() && !word.isWithdrawal()) {
+                doubled.add(word.id);
+            }
+        });
     }
 
     List<Outcome.Row> rows() {
@@ -152,14 +167,16 @@ final class Verdicts {
                 line.all().stream()
                         .filter(it -> it.amount.isPresent() && it.amount.equals(step.amount()))
                         .findFirst();
-            default -> verdict == Verdict.DONE ? line.firm() : word.or(line::shown);
+            default ->
+                verdict == Verdict.DONE
+                        ? line.firm()
+                        : word.filter(it -> !it.isWithdrawal()).or(line::shown);
         };
         // Nothing shows that the trader took it back: it may have lost to an earlier instruction.
         if (step.action() == Action.PASS_OVER
                 && bid.filter(Word::isUntimed).isPresent()
                 && line.top().filter(Word::isOwn).isEmpty()) {
-            String why =
-                    "it was given while no quorum answered, and another machine's instruction overrides it: replace the bid, or give it a new reference";
+            String why = UNSEEN + ": replace the bid, or give it a new reference";
             return new Outcome.Row(step, Verdict.OVERRIDDEN, bid.map(line::bid), Optional.of(why));
         }
         return new Outcome.Row(
@@ -173,7 +190,8 @@ final class Verdicts {
     private static Word orFirstTry(LineView line, Word word) {
         return line.firm()
                 .filter(firm -> word.hasFailed() && firm.saysTheSame(word))
-                .filter(firm -> line.below(firm).findAny().isPresent())
+                .filter(firm ->
+                        firm.hasOriginOf(word) || line.below(firm).findAny().isPresent())
                 .orElse(word);
     }
 
@@ -193,11 +211,14 @@ final class Verdicts {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()
                 || since.stream().anyMatch(later -> !later.hasFailed() && !later.saysTheSame(word))) {
-            return isUndated(word)
+            return isUndated(word) && (doubt.isPresent() || Dating.isDue(view, word))
                     ? new Judged(
                             Verdict.UNCONFIRMED,
                             (word.isProven() ? "" : "it has no receipt yet, and ") + LineView.UNTIMED)
-                    : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
+                    : new Judged(Verdict.OVERRIDDEN, word.isUntimed() ? UNSEEN : OVERRIDDEN);
+        } else if (word.isHeldBack() && since.size() == 1) {
+            return new Judged(
+                    Verdict.UNCONFIRMED, "a further bid with no line number is not sent until a quorum has been read");
         } else if (since.stream().noneMatch(later -> view.counts(later) && later.isProven())) {
             return new Judged(
                     Verdict.UNCONFIRMED,
@@ -207,7 +228,9 @@ final class Verdicts {
                                     + strays.map(it -> ", and " + it).orElse("")));
         } else if (doubt.isPresent()) {
             return new Judged(Verdict.UNCONFIRMED, "it has a receipt, but " + doubt.get());
-        } else if (isUndated(word)) {
+        } else if (doubled.contains(word.id)) {
+            return new Judged(Verdict.OVERRIDDEN, DOUBLED);
+        } else if (isUndated(word) && line.firm().filter(Word::isUntimed).isPresent()) {
             return new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED);
         }
         return new Judged(Verdict.DONE, Optional.empty());

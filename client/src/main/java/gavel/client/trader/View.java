@@ -86,6 +86,11 @@ final class View {
         return auction.stage() == Stage.OPEN && (admitted || present().voided().isEmpty());
     }
 
+    /** Whether a change can still count, here or in a listing that is to come. */
+    boolean takesChanges() {
+        return isOpen() || auction.stage() == Stage.CANCELLED;
+    }
+
     /** Whether the tally would look at the entry, if it is in the cut. */
     boolean counts(Word word) {
         return word.listing.equals(present()) && auction.stage() != Stage.CANCELLED && !word.isVoided();
@@ -169,6 +174,8 @@ final class View {
                 .flatMap(lot -> Stream.concat(lot.voided().values().stream(), lot.lines().values().stream()))
                 .flatMap(line -> line.all().reversed().stream()
                         .filter(word -> age(word) == 0 && !word.isWithdrawal() && !shown.contains(word.slot))
+                        .filter(word -> line.lastSealOf(word).equals(word)
+                                || line.lastSealOf(word).isWithdrawal())
                         .map(line::bid))
                 .toList();
     }

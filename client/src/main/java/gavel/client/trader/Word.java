@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
@@ -60,9 +61,19 @@ final class Word {
         return sealed.isPresent();
     }
 
-    /** Whether it was given without the validators' time, so that an earlier instruction may yet override it. */
+    Origin origin() {
+        return sealed.map(Fact.Sealed::origin).orElse(Origin.ELSEWHERE);
+    }
+
+    /** Whether it lacks its instruction's date, so that an earlier instruction may yet override it. */
     boolean isUntimed() {
-        return sealed.filter(it -> !it.timed()).isPresent();
+        return origin().unread().isPresent();
+    }
+
+    /** A further bid is not sent before a read, because it may have been placed, and withdrawn, on another line. */
+    boolean isHeldBack() {
+        return !id.line().equals(Line.FIRST)
+                && origin().unread().filter(unread -> unread.twins() > 0).isPresent();
     }
 
     /** Whether a revocation or a suspension has put it out of its listing. */
@@ -103,6 +114,12 @@ final class Word {
     Optional<Evidence> evidence() {
         return receipt.<Evidence>map(it -> new ReceiptFile(slot, it))
                 .or(() -> revealed.flatMap(Fact.Revealed::proof).map(proof -> new RowProofFile(slot, proof)));
+    }
+
+    /** Whether this folder sealed both for one instruction of its own. */
+    boolean hasOriginOf(Word other) {
+        return !origin().equals(Origin.ELSEWHERE)
+                && origin().given().equals(other.origin().given());
     }
 
     boolean saysTheSame(Word other) {

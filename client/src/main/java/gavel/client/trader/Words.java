@@ -40,10 +40,11 @@ final class Words {
     private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
     private final Set<Word> unproven = new LinkedHashSet<>();
+    private final Set<Word> untimed = new LinkedHashSet<>();
     private final Set<Word> lackedKey = new HashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
     private Optional<Terms> terms = Optional.empty();
-    private long readNs;
+    private Optional<Fact.Read> lastRead = Optional.empty();
     private int completeAt = -1;
     private boolean old;
     private Set<Digest> oldSlots = Set.of();
@@ -71,9 +72,9 @@ final class Words {
         return voided;
     }
 
-    /** The validators' time at a recent read of a quorum, or 0 if there has been none. */
-    long readNs() {
-        return readNs;
+    /** The latest read of a quorum. */
+    Optional<Fact.Read> lastRead() {
+        return lastRead;
     }
 
     /** Whether the listing has ended, and validators have no entry that is not here. */
@@ -101,6 +102,13 @@ final class Words {
 
     Collection<Word> unproven() {
         return unproven;
+    }
+
+    /** Those that lack their date, unless this folder has sealed a higher one on their line. */
+    Collection<Word> untimed() {
+        untimed.removeIf(word -> on(word.id.lot()).getOrDefault(word.id.line(), List.of()).stream()
+                .anyMatch(other -> other.isOwn() && other.precedence.overrides(word.precedence)));
+        return untimed;
     }
 
     /** Those that were found while the folder lacked their key. */
@@ -173,7 +181,8 @@ final class Words {
             case Fact.Excluded(Digest slot) -> learn(slot, word -> word.excluded = true);
             case Fact.Listed(Listing listing) -> terms = Optional.of(new Terms(listing));
             case Fact.Read read -> {
-                readNs = Math.max(readNs, read.timeNs());
+                lastRead =
+                        lastRead.filter(last -> last.timeNs() > read.timeNs()).or(() -> Optional.of(read));
                 old |= !read.hasLines();
                 unshown = read.unshown();
                 if (voided.addAll(read.voided())) {
@@ -189,6 +198,9 @@ final class Words {
         Word word = add(sealed.entry(), sealed.lot(), sealed.amount());
         word.sealed = Optional.of(sealed);
         name(word, sealed.reference());
+        if (word.isUntimed()) {
+            untimed.add(word);
+        }
         return word;
     }
 
@@ -217,6 +229,7 @@ final class Words {
     /** For an entry that could not be stored, and so was never sent. */
     void remove(Word word) {
         bySlot.remove(word.slot);
+        untimed.remove(word);
         unproven.remove(word);
         on(word.id.lot()).computeIfPresent(word.id.line(), (_, words) -> {
             words.remove(word);

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
 import gavel.client.Times;
 import gavel.client.trader.Outcome.Verdict;
@@ -47,6 +48,8 @@ final class PaperAuction {
         CONFIRMED,
         /** A validator has them, and no read shows them until they {@link #arrive}. */
         HELD,
+        /** The first read comes too late, and all else goes well. */
+        UNREAD,
         /** Nothing is read, and nothing is sent. */
         OUTAGE
     }
@@ -55,12 +58,15 @@ final class PaperAuction {
 
     SigningKey key = SigningKey.generate(RANDOM);
     Money funds = money(10_000);
-    final List<Sent> held = new ArrayList<>();
+    final Set<Sent> held = new LinkedHashSet<>();
 
     private final List<Listing> listings = new ArrayList<>();
     private final Map<Sent, Fact.Receipts> cut = new LinkedHashMap<>();
     private final Map<Digest, List<VerifyingKey>> voided = new HashMap<>();
     private long timeNs = Times.toNs(Instant.parse("2027-03-01T09:00:00Z"));
+
+    private long closeNs = Long.MAX_VALUE;
+    private int machines;
 
     PaperAuction() {
         postpone();
@@ -93,6 +99,11 @@ final class PaperAuction {
     void revokeKey() {
         voided.computeIfAbsent(id(), _ -> new ArrayList<>()).add(key.verifyingKey());
         changeKey();
+    }
+
+    /** The next request comes a second before the close. */
+    void lastCall() {
+        closeNs = timeNs + 2_000_000_000L;
     }
 
     void arrive() {
@@ -163,12 +174,16 @@ final class PaperAuction {
         /** How far this machine's clock is ahead. */
         long aheadNs;
 
+        /** Whether its stopwatch has stopped since its last read, so that it cannot tell the time without another. */
+        boolean restarted;
+
         /** How long each request is held up before it is planned. */
         Duration age = Duration.ZERO;
 
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
         private long readNs;
+        private final long startedNs = Duration.ofDays(++machines).toNanos();
 
         Machine backup() {
             Machine copy = new Machine();
@@ -215,15 +230,11 @@ final class PaperAuction {
                     .toList();
         }
 
-        /** As a running program has it when its read is late. */
-        Setting settingByStopwatch() {
-            readNs = timeNs + 1_000_000_000;
-            return setting(Way.OUTAGE);
-        }
-
         Setting setting(Way way) {
             timeNs += 1_000_000_000;
-            if (way != Way.OUTAGE) {
+            boolean reads = way != Way.OUTAGE && way != Way.UNREAD;
+            boolean timed = reads || !restarted;
+            if (reads) {
                 read();
             }
             View view = view();
@@ -234,7 +245,7 @@ final class PaperAuction {
                     new KeySecrets(key, id),
                     Optional.empty(),
                     new Funds(funds, view.present().heldCents()),
-                    new Timing(timeNs + aheadNs - age.toNanos(), age, readNs, way != Way.OUTAGE),
+                    new Timing(moment(timeNs - age.toNanos()), moment(timeNs), timed ? timeNs : readNs, timed, reads),
                     Optional.empty(),
                     Optional.empty(),
                     writeOnly);
@@ -245,19 +256,20 @@ final class PaperAuction {
                 throw new NothingSent(planned.mistakes(), planned.unallowed());
             }
             Words present = setting.view().present();
-            List<Fact.Sealed> sealed = new Sealing(CLUSTER, present.auction(), 0).seal(planned.drafts(), key, setting);
+            List<Fact.Sealed> sealed =
+                    new Sealing(CLUSTER, present.auction(), 0).seal(planned.drafts(), key, setting.terms(), writeOnly);
             facts(present.auction()).addAll(sealed);
             List<Word> words = sealed.stream().map(present::add).toList();
-            List<Sent> sent = Stream.concat(words.stream(), planned.resends().stream())
-                    .filter(setting.view()::counts)
-                    .map(word -> new Sent(present.auction(), word.entry))
-                    .toList();
-            switch (way) {
-                case CONFIRMED -> sent.forEach(PaperAuction.this::take);
-                case HELD -> held.addAll(sent);
-                case OUTAGE -> {}
-            }
-            if (way != Way.OUTAGE) {
+            List<Word> all =
+                    Stream.concat(words.stream(), planned.resends().stream()).toList();
+            for (int round = 0; round < 2 && way != Way.OUTAGE; round++) {
+                View now = new View(
+                        setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
+                all.stream()
+                        .map(word -> now.line(word.id).lastSealOf(word))
+                        .filter(word -> now.counts(word) && !word.isHeldBack())
+                        .map(word -> new Sent(present.auction(), word.entry))
+                        .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
                 read();
                 facts(present.auction()).forEach(present::apply);
             }
@@ -277,7 +289,11 @@ final class PaperAuction {
                 Set<Fact> all = new LinkedHashSet<>(facts(id));
                 all.add(new Fact.Listed(listing));
                 all.add(new Fact.Read(
-                        1, voided.getOrDefault(id, List.of()).stream().toList(), true, 0));
+                        1,
+                        Moment.UNKNOWN,
+                        voided.getOrDefault(id, List.of()).stream().toList(),
+                        true,
+                        0));
                 cut.forEach((sent, receipt) -> {
                     if (sent.auction().equals(id)) {
                         all.addAll(new Sealing(CLUSTER, id, 0).readBack(sent.entry(), keys, listing));
@@ -286,6 +302,21 @@ final class PaperAuction {
                 });
                 facts.put(id, new ArrayList<>(all));
             }
+            restarted = false;
+            View view = view();
+            Dating dating = new Dating(view, new Timing(moment(timeNs + 1), moment(timeNs + 1), timeNs, true, true));
+            for (Words listing : view.listings()) {
+                List<Draft> drafts = listing.untimed().stream()
+                        .flatMap(word -> dating.follow(word).stream())
+                        .toList();
+                facts(listing.auction())
+                        .addAll(new Sealing(CLUSTER, listing.auction(), 0)
+                                .seal(drafts, key, listing.terms().orElseThrow(), writeOnly));
+            }
+        }
+
+        private Moment moment(long trueNs) {
+            return new Moment(trueNs + aheadNs, trueNs - startedNs);
         }
 
         private View view() {
@@ -296,7 +327,8 @@ final class PaperAuction {
                         return words;
                     })
                     .toList();
-            AuctionInfo info = new AuctionInfo(all.getLast().auction(), "day", 1, 3, Stage.OPEN, Optional.empty());
+            AuctionInfo info =
+                    new AuctionInfo(all.getLast().auction(), "day", closeNs, 3, Stage.OPEN, Optional.empty());
             return new View(info, all, Optional.of(key.verifyingKey()), keys);
         }
 

@@ -196,6 +196,7 @@ class PlannerTest {
     @Test
     void aChangeWithoutTheValidatorsTimeIsConfirmedOnlyOnceItIsGivenAgain() {
         main.send(place("north", 100));
+        main.restarted = true;
         main.send(Way.OUTAGE, replace("north", 50));
         main.resend();
         assertThat(main.list()).containsExactly("north 50 unconfirmed");

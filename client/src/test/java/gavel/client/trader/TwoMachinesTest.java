@@ -246,15 +246,6 @@ class TwoMachinesTest {
     }
 
     @Test
-    void aReplacementThatRevivesABidForLackOfAReadSaysSo() {
-        main.send(place("north", 100));
-        auction.machine().send(withdraw("north"));
-        Setting unread = main.settingByStopwatch();
-        main.carryOut(Way.CONFIRMED, unread, Planner.plan(unread, replace("north", 50), Consent.NONE));
-        assertThat(main.alerts).singleElement().asString().contains("overrides another machine's withdrawal");
-    }
-
-    @Test
     void aSoleBidIsToldOfAFurtherOneThatCameBesideIt() {
         Setting setting = main.setting(Way.CONFIRMED);
         Planner.Planned planned = Planner.plan(setting, place("south", 100), Consent.NONE);
@@ -280,16 +271,6 @@ class TwoMachinesTest {
         Caveats none = new Caveats(Optional.empty(), Optional.empty(), List.of(), List.of());
         return Renewal.pinned(
                 request, new Outcome(machine.setting(Way.OUTAGE).view().auction(), rows, none));
-    }
-
-    @Test
-    void aWithdrawalThatHitsANewBidForLackOfAReadSaysSo() {
-        main.send(place(wish("north", 100, "a")));
-        auction.machine().send(withdraw("a"));
-        auction.machine().send(place(wish("north", 50, "b")));
-        Setting unread = main.settingByStopwatch();
-        main.carryOut(Way.CONFIRMED, unread, Planner.plan(unread, withdraw("a"), Consent.NONE));
-        assertThat(main.alerts).singleElement().asString().contains("new bid of 50.00");
     }
 
     @Test
@@ -321,6 +302,7 @@ class TwoMachinesTest {
     void aWithdrawalFromAnOutageIsUnconfirmedUntilItsRepeatDatesItsOwnLine() {
         main.send(place("south", 100), Slip.Kind.FURTHER);
         auction.machine().send(Way.HELD, replace("south", 190));
+        main.restarted = true;
         main.send(Way.OUTAGE, withdraw("south"));
         main.resend();
         assertThat(main.list()).containsExactly("south 100 unconfirmed");
@@ -333,6 +315,7 @@ class TwoMachinesTest {
     void placingAgainGivesAChangeFromAnOutageNoNewDateAndSaysSo() {
         main.send(place("north", 100));
         Machine other = auction.machine();
+        main.restarted = true;
         main.send(Way.OUTAGE, replace("north", 190));
         other.send(Way.HELD, replace("north", 50));
         auction.postpone();
@@ -347,8 +330,7 @@ class TwoMachinesTest {
         main.send(place("north", 100));
         main.send(Way.OUTAGE, replace("north", 190));
         auction.machine().send(replace("north", 50));
-        Setting unread = main.settingByStopwatch();
-        main.carryOut(Way.CONFIRMED, unread, Planner.plan(unread, place("north", 100), Consent.NONE));
+        main.send(Way.UNREAD, place("north", 100));
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
@@ -473,8 +455,7 @@ class TwoMachinesTest {
                 Optional.of(money(399)),
                 money(500),
                 "",
-                0,
-                true);
+                Origin.ELSEWHERE);
         thief.carryOut(
                 Way.CONFIRMED,
                 setting,

@@ -1,0 +1,31 @@
+package gavel.client;
+
+import java.time.Duration;
+
+/**
+ * This machine's wall clock and stopwatch at one moment. Only the stopwatch measures time, since the wall clock can be set.
+ * That serves to show whether the stopwatch has run all the time between two moments.
+ */
+public record Moment(long wallNs, long stopwatchNs) {
+    /** No stopwatch has run from this to any other. */
+    public static final Moment UNKNOWN = new Moment(0, 0);
+
+    private static final Duration STEP = Duration.ofMillis(100);
+
+    public static Moment now() {
+        return new Moment(Times.nowNs(), System.nanoTime());
+    }
+
+    public Duration until(Moment later) {
+        return Duration.ofNanos(later.stopwatchNs - stopwatchNs);
+    }
+
+    /**
+     * Whether one stopwatch has run from this moment to that one, which may be another process's. It has not after a sleep, after
+     * a restart of the machine, or on another machine. A wall clock that was set in between looks the same.
+     */
+    public boolean runsTo(Moment later) {
+        Duration elapsed = until(later);
+        return !elapsed.isNegative() && Math.abs(later.wallNs - wallNs - elapsed.toNanos()) < STEP.toNanos();
+    }
+}

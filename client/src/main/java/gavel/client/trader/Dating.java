@@ -1,0 +1,136 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Origin.Reach;
+import gavel.client.trader.Origin.Unread;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides about the words that were given without a read. Such a word is sealed just above what its sender has seen, so it
+ * overrides nothing else. Once a read shows that the trader meant to override all that lies between it and its true date, it is
+ * sealed again with that date. It reads no disk, clock or network.
+ */
+final class Dating {
+    private record Said(Optional<Money> amount, long mark) {
+        Said(Word word) {
+            this(word.amount, word.mark);
+        }
+    }
+
+    /** How many of a lot's lines have ever had some words, and the words of those that have a bid now, by their mark. */
+    private record Census(Map<Said, Long> ever, Map<Long, List<Said>> wanted) {}
+
+    private final View view;
+    private final Timing timing;
+    private final Map<String, Census> lots = new HashMap<>();
+
+    Dating(View view, Timing timing) {
+        this.view = view;
+        this.timing = timing;
+    }
+
+    /** Whether the word still waits for its date, and nothing is known that it was not meant to override. */
+    static boolean isOpen(View view, Word word) {
+        LineView line = view.line(word.id);
+        if (!word.isUntimed() || !line.all().contains(word) || (view.counts(word) && word.hasFailed())) {
+            return false;
+        }
+        Reach reach = word.origin().unread().orElseThrow().reach();
+        return view.takesChanges()
+                && line.above(word)
+                        .allMatch(unseen -> !unseen.isOwn()
+                                && switch (reach) {
+                                    case NOTHING -> false;
+                                    case ITS_BID -> !unseen.isWithdrawal() && line.continues(word, unseen);
+                                    case ITS_LINE -> true;
+                                });
+    }
+
+    /** Whether any read that began after it was stored would have it sealed again, if that showed nothing new. */
+    static boolean isDue(View view, Word word) {
+        long dateNs = word.origin().unread().map(Unread::dateNs).orElse(0L);
+        return isOpen(view, word) && (dateNs == 0 ? word.isHeldBack() : isLatest(view, word, Revision.at(dateNs)));
+    }
+
+    /** What takes the word's place, if anything does. */
+    Optional<Draft> follow(Word word) {
+        if (!isOpen(view, word) || !(timing.read() || cannotWait(word))) {
+            return Optional.empty();
+        }
+        Origin origin = word.origin();
+        Unread unread = origin.unread().orElseThrow();
+        Revision next = Planner.above(word, new Revision(Revision.LEAST));
+        if (unread.twins() > 0 && doubles(word, unread.twins())) {
+            return Optional.of(
+                    new Draft(word.id, next, word.mark, Optional.empty(), Money.ZERO, word.reference, origin.dated()));
+        }
+        // The request itself counts back from its read, and so needs no earlier one.
+        long dateNs = timing.timed() && timing.given().equals(origin.given()) ? timing.dateNs() : unread.dateNs();
+        if (dateNs == 0) {
+            Origin released = new Origin(origin.given(), Optional.of(new Unread(0, unread.reach(), 0)));
+            return Optional.of(again(word, next, released)).filter(_ -> word.isHeldBack());
+        }
+        Revision date = Revision.at(dateNs);
+        return Optional.of(again(word, Planner.above(word, date), origin.dated()))
+                .filter(_ -> isLatest(view, word, date));
+    }
+
+    /** A price that validators have not taken gains nothing by a date, and a postponement would carry that over. */
+    private boolean cannotWait(Word word) {
+        return timing.isLastCall(view.auction().closeNs())
+                && word.origin().unread().orElseThrow().reach() != Reach.NOTHING
+                && (word.isWithdrawal() || word.isProven());
+    }
+
+    private static boolean isLatest(View view, Word word, Revision date) {
+        return view.line(word.id).above(word).allMatch(unseen -> unseen.precedence.revision() < date.value());
+    }
+
+    /** Whether a read would have found the bid on another line, by its words or by its reference. */
+    private boolean doubles(Word word, int twins) {
+        Census census = lots.computeIfAbsent(word.id.lot(), this::census);
+        LineView line = view.line(word.id);
+        Word placed = line.ofPresentBid().getLast();
+        Set<Long> marks = view.marks(word.id.lot(), word.reference);
+        boolean sharesReference = word.mark != Entries.NO_MARK
+                && marks.stream()
+                        .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
+                        .anyMatch(other -> !other.amount().equals(word.amount));
+        long lines = marks.stream()
+                .mapToLong(mark -> census.ever().getOrDefault(new Said(placed.amount, mark), 0L))
+                .sum();
+        return line.ofPresentBid().stream().allMatch(Word::isOwn) && (sharesReference || lines > twins);
+    }
+
+    private Census census(String lot) {
+        return new Census(
+                view.on(lot).stream()
+                        .flatMap(line -> line.all().stream().map(Said::new).distinct())
+                        .collect(Collectors.groupingBy(said -> said, Collectors.counting())),
+                view.on(lot).stream()
+                        .filter(LineView::isWanted)
+                        .flatMap(line -> line.top().map(Said::new).stream())
+                        .collect(Collectors.groupingBy(Said::mark)));
+    }
+
+    private Draft again(Word word, Revision revision, Origin origin) {
+        return new Draft(word.id, revision, word.mark, word.amount, deposit(word), word.reference, origin);
+    }
+
+    /** A change that kept its bid's deposit follows an unseen lowering of that, since what this freed may be spent. */
+    private Money deposit(Word word) {
+        LineView line = view.line(word.id);
+        Money present = line.top().orElseThrow().deposit;
+        boolean kept = line.below(word).limit(1).anyMatch(seen -> seen.deposit.equals(word.deposit));
+        boolean covers =
+                word.amount.filter(amount -> amount.compareTo(present) <= 0).isPresent();
+        return kept && covers && present.compareTo(word.deposit) < 0 ? present : word.deposit;
+    }
+}

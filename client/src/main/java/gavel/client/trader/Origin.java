@@ -1,0 +1,37 @@
+package gavel.client.trader;
+
+import gavel.client.Moment;
+import java.util.Optional;
+
+/**
+ * How an instruction came about. Every entry that this folder seals for it has the same {@code given}. It is public only for its
+ * encoding.
+ *
+ * @param unread present while the entry lacks the instruction's date, which {@link Dating} gives it
+ */
+public record Origin(Moment given, Optional<Unread> unread) {
+    /** Of another folder's instruction. */
+    static final Origin ELSEWHERE = new Origin(Moment.UNKNOWN, Optional.empty());
+
+    /** What an instruction is meant to override, of the earlier words on its line that its sender has not seen. */
+    public enum Reach {
+        /** A new bid overrides none. */
+        NOTHING,
+        /** A change overrides its own bid's amounts, but neither a withdrawal nor a new bid. */
+        ITS_BID,
+        /** A withdrawal that names only a lot or a line overrides all. */
+        ITS_LINE
+    }
+
+    /**
+     * What is kept of an instruction that was given without a read.
+     *
+     * @param dateNs the validators' time when it was given, or 0 if the machine could not tell
+     * @param twins for a new bid whose line the library chose, how many rows of its request had its words. Otherwise 0
+     */
+    public record Unread(long dateNs, Reach reach, int twins) {}
+
+    Origin dated() {
+        return new Origin(given, Optional.empty());
+    }
+}

@@ -1,0 +1,158 @@
+package gavel.client.trader;
+
+import static gavel.client.trader.PaperAuction.again;
+import static gavel.client.trader.PaperAuction.place;
+import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.wish;
+import static gavel.client.trader.PaperAuction.withdraw;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.PaperAuction.Machine;
+import gavel.client.trader.PaperAuction.Way;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What comes of instructions that the main machine gives without a read, after it has bid 100 on north. */
+class DatingTest {
+    private final PaperAuction auction = new PaperAuction();
+    private final Machine main = auction.machine();
+    private final Machine other = auction.machine();
+
+    @BeforeEach
+    void bid() {
+        main.send(place(wish("north", 100, "a")));
+    }
+
+    @Test
+    void aChangeOverridesAnEarlierPriceThatItHadNotSeen() {
+        other.send(replace("a", 190));
+        other.send(Way.HELD, replace("a", 300));
+        assertThat(verdicts(main.send(Way.UNREAD, replace("a", 50)))).containsExactly(Verdict.DONE);
+        assertThat(main.alerts).isEmpty();
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void alsoAcrossAPostponementWhereItWaitsLikeAnyBid() {
+        other.send(replace("a", 190));
+        main.send(Way.OUTAGE, replace("a", 50));
+        auction.postpone();
+        main.resend();
+        assertThat(main.list()).containsExactly("north 50 waiting");
+        assertThat(auction.standing()).isEmpty();
+        main.send(again());
+        other.send(again());
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aChangeRevivesNoBidThoughItsWithdrawalWasOnItsWayDuringTheLastRead() {
+        other.send(Way.HELD, withdraw("a"));
+        assertThat(main.list()).containsExactly("north 100 acknowledged");
+        auction.arrive();
+        assertThat(verdicts(main.send(Way.UNREAD, replace("a", 50)))).containsExactly(Verdict.OVERRIDDEN);
+        main.resend();
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "north"})
+    void aWithdrawalTakesOutANewBidOnlyIfItNamesTheLot(String name) {
+        other.send(withdraw("a"));
+        other.send(place(wish("north", 50, "b")));
+        List<Verdict> verdicts = verdicts(main.send(Way.UNREAD, withdraw(name)));
+        assertThat(verdicts).containsExactly(name.equals("a") ? Verdict.OVERRIDDEN : Verdict.DONE);
+        assertThat(auction.standing()).isEqualTo(name.equals("a") ? List.of("north 50") : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTwoChangesInAnOutageTheLaterStandsWhicheverIsResentFirst(boolean laterFirst) {
+        other.list();
+        main.list();
+        main.send(Way.OUTAGE, replace("a", 190));
+        other.send(Way.OUTAGE, replace("a", 50));
+        (laterFirst ? List.of(other, main) : List.of(main, other)).forEach(Machine::resend);
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aFileFromAnOutageIsConfirmedByAResend() {
+        main.send(Way.OUTAGE, place("south", 20, 20, 30));
+        main.resend();
+        assertThat(main.list()).hasSize(4).allMatch(bid -> bid.endsWith("acknowledged"));
+    }
+
+    @Test
+    void afterARestartItIsSentButNotConfirmed() {
+        main.restarted = true;
+        main.send(Way.OUTAGE, place("south", 20, 30));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 100", "south 20", "south 30");
+        assertThat(main.list()).contains("south 20 unconfirmed", "south 30 unconfirmed");
+        assertThat(verdicts(main.send(place("south", 20, 30)))).containsOnly(Verdict.DONE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNREAD", "OUTAGE"})
+    void aFurtherBidBringsBackNoSoleOneThatWasWithdrawn(Way way) {
+        other.send(place("south", 190));
+        other.send(withdraw("south"));
+        assertThat(verdicts(main.send(way, place("south", 190), Slip.Kind.FURTHER)))
+                .doesNotContain(Verdict.DONE);
+        assertThat(auction.standing()).containsExactly("north 100");
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 100");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNREAD", "OUTAGE"})
+    void norASoleBidAFurtherOne(Way way) {
+        other.send(place("south", 190), Slip.Kind.FURTHER);
+        other.send(withdraw("south"));
+        assertThat(verdicts(main.send(way, place("south", 190)))).doesNotContain(Verdict.DONE);
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 100");
+    }
+
+    @Test
+    void norDoesAFurtherBidThatIsRepricedBeforeAnyRead() {
+        other.send(place(wish("south", 190, "b")));
+        other.send(withdraw("b"));
+        main.send(Way.OUTAGE, place(wish("south", 190, "b")), Slip.Kind.FURTHER);
+        main.send(Way.UNREAD, replace("b", 150));
+        assertThat(auction.standing()).containsExactly("north 100");
+    }
+
+    @Test
+    void aReferenceGetsNoSecondAmount() {
+        other.send(place(wish("south", 50, "b")));
+        main.send(Way.UNREAD, place(wish("south", 190, "b")), Slip.Kind.FURTHER);
+        assertThat(auction.standing()).containsExactly("north 100", "south 50");
+    }
+
+    @Test
+    void inTheLastCallAChangeTakesItsDateAtOnceAndSaysWhatItHasUndone() {
+        other.send(withdraw("a"));
+        auction.lastCall();
+        main.send(Way.UNREAD, replace("a", 50));
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(main.alerts).singleElement().asString().contains("overrides another machine's withdrawal");
+    }
+
+    @Test
+    void soDoesAWithdrawal() {
+        other.send(withdraw("a"));
+        other.send(place(wish("north", 50, "b")));
+        auction.lastCall();
+        main.send(Way.UNREAD, withdraw("a"));
+        assertThat(main.alerts).singleElement().asString().contains("new bid of 50.00");
+    }
+}
