@@ -1,7 +1,11 @@
 /** What the client makes of refusals. The cluster is real, and each test puts some answers in the validators' mouths. */
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { type AddressInfo, connect } from "node:net";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Member } from "../src/client/cluster.ts";
 import { Answers, Client, decode, type Hex, type Reason, type Transport, Unsent } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { AuctionInfo } from "../src/client/records.ts";
@@ -40,6 +44,35 @@ after(() => market.close());
 test("the doctor passes a practice cluster, which has no warm-up", async () => {
   const config = `${market.dir}/gavel-cluster/validator-1/shard-0/config.json`;
   assert.match(await market.gavel("validator", "doctor", config), /skipped its warm-up/);
+});
+
+test("a bid goes through HTTPS_PROXY, which alone knows the validators' name", async (t) => {
+  const proxy = createServer().on("connect", ({ url = "", headers }, client) => {
+    if (headers["proxy-authorization"] !== `Basic ${btoa("wind:p@ss")}`) {
+      client.end("HTTP/1.1 407 Who\r\n\r\n");
+      return;
+    }
+    const server = connect(Number(url.replace("gavel.example:", "")), "127.0.0.1");
+    t.after(() => [client.destroy(), server.destroy()]);
+    client.write("HTTP/1.1 200 OK\r\n\r\n");
+    client.pipe(server).pipe(client);
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const usual = process.env;
+  t.after(() => {
+    process.env = usual;
+    proxy.close();
+  });
+  const named = (member: Member) =>
+    pinned({ ...member, endpoints: member.endpoints.map((endpoint) => ({ ...endpoint, host: "gavel.example" })) });
+  const address = `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+
+  process.env = { HTTPS_PROXY: `http://wind:p%40ss@${address}` };
+  assert.equal((await new Client(market.cluster, named).place(bid())).type, "acknowledged");
+  process.env = { HTTPS_PROXY: address };
+  for (const member of market.cluster.members) {
+    await assert.rejects(named(member)(0, "/v1/status"), /the proxy answered 407/);
+  }
 });
 
 test("a bid that a slow validator holds gets its receipt, though others refuse it meanwhile", async () => {

@@ -5,6 +5,7 @@ import { type ClientHttp2Session, type ClientHttp2Stream, connect as speakHttp2 
 import { connect } from "node:tls";
 import type { Member } from "./cluster.ts";
 import { check } from "./codec.ts";
+import { authority, throughProxy } from "./proxy.ts";
 import { TIMEOUT_MS, type Transport, Unsent, WIRE_TYPE } from "./validator.ts";
 
 const MAX_REPLY_BYTES = 32 << 20;
@@ -28,12 +29,22 @@ async function open(member: Member, shard: number): Promise<ClientHttp2Session> 
   const endpoint = member.endpoints[shard];
   check(endpoint !== undefined, `${member.name} has no shard ${shard}`);
   const { host, apiPort: port } = endpoint;
+  const signal = AbortSignal.timeout(CONNECT_MS);
+  const unreachable = (cause: Error) => {
+    throw new Unsent(`${member.name} cannot be reached: ${cause.message}`, { cause });
+  };
+  const tunnel = await throughProxy(host, port, signal).catch(unreachable);
   // No authority signs a validator's certificate. The pin takes its place.
-  const socket = connect({ host, port, minVersion: "TLSv1.3", rejectUnauthorized: false, ALPNProtocols: ["h2"] });
+  const socket = connect({
+    host,
+    port,
+    ...(tunnel && { socket: tunnel }),
+    minVersion: "TLSv1.3",
+    rejectUnauthorized: false,
+    ALPNProtocols: ["h2"],
+  });
   try {
-    await once(socket, "secureConnect", { signal: AbortSignal.timeout(CONNECT_MS) }).catch((cause) => {
-      throw new Unsent(`${member.name} cannot be reached: ${cause.message}`, { cause });
-    });
+    await once(socket, "secureConnect", { signal }).catch(unreachable);
     const key = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" }) ?? "";
     if (createHash("sha256").update(key).digest("hex") !== member.tlsPin) {
       throw new Unsent(`${host}:${port} is not ${member.name}`);
@@ -42,9 +53,11 @@ async function open(member: Member, shard: number): Promise<ClientHttp2Session> 
     socket.destroy();
     throw error;
   }
-  const authority = `https://${host.includes(":") ? `[${host}]` : host}:${port}`;
   // Each request hears of a failure from its own stream.
-  const session = speakHttp2(authority, { createConnection: () => socket }).on("error", () => {});
+  const session = speakHttp2(`https://${authority(host, port)}`, { createConnection: () => socket }).on(
+    "error",
+    () => {},
+  );
   session.setTimeout(QUIET_MS, () => session.close());
   return session;
 }

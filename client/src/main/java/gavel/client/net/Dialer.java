@@ -13,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
@@ -21,10 +22,13 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -38,14 +42,16 @@ public final class Dialer implements AutoCloseable {
 
     private final Roster roster;
     private final Addresses addresses;
+    private final Map<String, String> environment;
     private final EventLoopGroup loops;
     private final SslContext tls;
 
     public Dialer(Cluster cluster, int threads) {
-        this(cluster.roster(), threads, new Addresses());
+        this(cluster.roster(), threads, new Addresses(), System.getenv());
     }
 
-    Dialer(Roster roster, int threads, Addresses addresses) {
+    Dialer(Roster roster, int threads, Addresses addresses, Map<String, String> environment) {
+        this.environment = environment;
         this.roster = roster;
         this.addresses = addresses;
         this.loops = loops(threads);
@@ -71,10 +77,22 @@ public final class Dialer implements AutoCloseable {
     CompletableFuture<Channel> dial(int validator, int shard, Loop loop) {
         Roster.Member member = roster.member(validator);
         Roster.Endpoint endpoint = member.endpoints().get(shard);
+        Optional<HttpProxy> proxy;
+        try {
+            proxy = HttpProxy.to(endpoint.host(), environment);
+        } catch (IOException malformed) {
+            return CompletableFuture.failedFuture(malformed);
+        }
+        // A proxy may be the only one that can look the validator's name up.
         return addresses.connect(
-                endpoint.host(),
+                proxy.map(HttpProxy::host).orElse(endpoint.host()),
                 loop,
-                address -> dial(member, new InetSocketAddress(address, endpoint.apiPort()), loop),
+                address -> dial(
+                        new Handshake(member, proxy.map(it -> tunnel(it, address))),
+                        proxy.isPresent()
+                                ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.apiPort())
+                                : new InetSocketAddress(address, endpoint.apiPort()),
+                        loop),
                 second -> {
                     var _ = second.close();
                 });
@@ -89,12 +107,11 @@ public final class Dialer implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Channel> dial(Roster.Member member, InetSocketAddress address, Loop loop) {
+    private CompletableFuture<Channel> dial(Handshake handshake, InetSocketAddress address, Loop loop) {
         // Closing ends each connection, and its client then tries to replace it.
         if (loops.isShuttingDown()) {
             return CompletableFuture.failedFuture(new ClosedChannelException());
         }
-        Handshake handshake = new Handshake(member);
         var _ = new Bootstrap()
                 .group(loop.thread())
                 .channel(NioSocketChannel.class)
@@ -110,22 +127,53 @@ public final class Dialer implements AutoCloseable {
         return handshake.done;
     }
 
+    private static HttpProxyHandler tunnel(HttpProxy proxy, InetAddress address) {
+        InetSocketAddress at = new InetSocketAddress(address, proxy.port());
+        HttpProxyHandler tunnel = proxy.login()
+                .map(login -> new HttpProxyHandler(at, login.getUserName(), new String(login.getPassword())))
+                .orElseGet(() -> new HttpProxyHandler(at));
+        tunnel.setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
+        return tunnel;
+    }
+
     private static EventLoopGroup loops(int threads) {
         return new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("gavel-client", true), NioIoHandler.newFactory());
     }
 
-    /** Starts TLS once the socket is open, and stays to close the connection at any error. */
+    /** Starts TLS once the socket and any tunnel are open, and stays to close the connection at any error. */
     private final class Handshake extends ChannelInboundHandlerAdapter {
         final CompletableFuture<Channel> done = new CompletableFuture<>();
         private final Roster.Member member;
+        private final Optional<HttpProxyHandler> tunnel;
 
-        Handshake(Roster.Member member) {
+        Handshake(Roster.Member member, Optional<HttpProxyHandler> tunnel) {
             this.member = member;
+            this.tunnel = tunnel;
+        }
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            tunnel.ifPresent(proxy -> {
+                context.pipeline().addFirst(proxy);
+                var _ = proxy.connectFuture().addListener(joined -> {
+                    if (joined.isSuccess()) {
+                        startTls(context);
+                    } else {
+                        exceptionCaught(context, joined.cause());
+                    }
+                });
+            });
         }
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
+            if (tunnel.isEmpty()) {
+                startTls(context);
+            }
+        }
+
+        private void startTls(ChannelHandlerContext context) {
             SslHandler handler = tls.newHandler(context.alloc());
             var _ = handler.handshakeFuture().addListener(shaken -> {
                 if (shaken.isSuccess()) {
@@ -134,7 +182,7 @@ public final class Dialer implements AutoCloseable {
                     exceptionCaught(context, shaken.cause());
                 }
             });
-            context.pipeline().addFirst(handler);
+            context.pipeline().addBefore(context.name(), null, handler);
         }
 
         @Override

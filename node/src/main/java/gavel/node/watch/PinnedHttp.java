@@ -1,17 +1,22 @@
 package gavel.node.watch;
 
 import gavel.client.net.Addresses;
+import gavel.client.net.HttpProxy;
 import gavel.protocol.Roster;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.PinnedTrust;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
+import java.net.Authenticator;
+import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -20,9 +25,10 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking requests for JSON to one process, at an address that has shown its pinned key. */
-record PinnedHttp(SSLSocketFactory sockets, InetAddress address, int port) {
+record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<HttpProxy> proxy) {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private static final int MAX_REPLY_BYTES = 64 << 10;
@@ -30,16 +36,25 @@ record PinnedHttp(SSLSocketFactory sockets, InetAddress address, int port) {
     private static final Executor DIALLING =
             Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
+    static {
+        // Otherwise the JDK gives a proxy no password for a tunnel.
+        System.setProperty("jdk.http.auth.tunneling.disabledSchemes", "");
+    }
+
     static PinnedHttp reach(Roster.Member member, int shard) throws IOException {
         Roster.Endpoint endpoint = member.endpoints().get(shard);
         SSLSocketFactory sockets = sockets(member);
+        Optional<HttpProxy> proxy = HttpProxy.to(endpoint.host(), System.getenv());
+        if (proxy.isPresent()) {
+            return new PinnedHttp(sockets, endpoint.host(), endpoint.apiPort(), proxy);
+        }
         try {
             return ADDRESSES
                     .connect(
                             endpoint.host(),
                             DIALLING,
                             address -> CompletableFuture.supplyAsync(
-                                    new PinnedHttp(sockets, address, endpoint.apiPort())::tried,
+                                    new PinnedHttp(sockets, address.getHostAddress(), endpoint.apiPort(), proxy)::tried,
                                     Thread::startVirtualThread),
                             _ -> {})
                     .join();
@@ -68,12 +83,13 @@ record PinnedHttp(SSLSocketFactory sockets, InetAddress address, int port) {
     private byte[] get(String path) throws IOException {
         HttpsURLConnection connection;
         try {
-            connection = (HttpsURLConnection) new URI("https", null, address.getHostAddress(), port, path, null, null)
+            connection = (HttpsURLConnection) new URI("https", null, host, port, path, null, null)
                     .toURL()
-                    .openConnection();
+                    .openConnection(proxy.map(PinnedHttp::route).orElse(Proxy.NO_PROXY));
         } catch (URISyntaxException e) {
             throw new IOException(e);
         }
+        proxy.flatMap(HttpProxy::login).map(PinnedHttp::forProxy).ifPresent(connection::setAuthenticator);
         connection.setSSLSocketFactory(sockets);
         connection.setHostnameVerifier((_, _) -> true); // The pin has already said who it is.
         connection.setInstanceFollowRedirects(false);
@@ -82,6 +98,20 @@ record PinnedHttp(SSLSocketFactory sockets, InetAddress address, int port) {
         try (InputStream body = connection.getInputStream()) {
             return body.readNBytes(MAX_REPLY_BYTES);
         }
+    }
+
+    private static Proxy route(HttpProxy proxy) {
+        return new Proxy(Proxy.Type.HTTP, InetSocketAddress.createUnresolved(proxy.host(), proxy.port()));
+    }
+
+    private static Authenticator forProxy(PasswordAuthentication login) {
+        return new Authenticator() {
+            @Override
+            protected @Nullable PasswordAuthentication getPasswordAuthentication() {
+                // A dishonest validator could ask for it too, from inside the tunnel.
+                return getRequestorType() == RequestorType.PROXY ? login : null;
+            }
+        };
     }
 
     private static SSLSocketFactory sockets(Roster.Member member) {
