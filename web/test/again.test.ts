@@ -114,7 +114,7 @@ test("a withdrawal from a cancelled listing is unconfirmed, and a desk with no p
   while ((await market.standing(other, second)).join() !== "north 1210.00") {
     deadline.throwIfAborted();
   }
-  await cancel("fog");
+  await cancel(second);
 });
 
 test("after postponements the client finds the line that the command gave a further bid", async () => {

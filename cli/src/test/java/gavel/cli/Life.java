@@ -264,7 +264,8 @@ final class Life {
     }
 
     private static boolean mayHaveStored(Ran ran) {
-        return ran.exit() != Exit.BAD_INPUT.code() && !ran.err().matches("(?s).*(nothing was sent|was cancelled:).*");
+        return ran.exit() != Exit.BAD_INPUT.code()
+                && !ran.err().matches("(?s).*(nothing was sent|was cancelled:|Left out:).*");
     }
 
     private void expect(boolean fact, String otherwise) {
