@@ -11,7 +11,6 @@ import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.log.Block;
-import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.tally.ProvedPage;
@@ -73,12 +72,13 @@ public final class Archive {
     }
 
     /** The opening of a chunk whose ciphertexts the caller has. */
-    public CompletableFuture<OpenedChunk> opening(int shard, ChunkId id, Chunk chunk) {
+    public CompletableFuture<OpenedChunk> opening(
+            Digest auction, int shard, ChunkId id, Predicate<OpenedChunk> isTrue) {
         return fetch(
                 shard,
-                Call.get(Urls.opening(chunk.auction(), id)),
+                Call.get(Urls.opening(auction, id)),
                 OpenedChunk.class,
-                found -> found.id().equals(id) && found.amounts(chunk).isPresent());
+                found -> found.id().equals(id) && isTrue.test(found));
     }
 
     /** Gives {@code sink} all of one shard's pages in order, a run at a time. */

@@ -135,6 +135,7 @@ public record Audit(
                                 day.cluster(),
                                 day.id(),
                                 Map.of(),
+                                _ -> false,
                                 day.auction().reserves(),
                                 export.read(Export.RESERVES)))
                 .reserves();

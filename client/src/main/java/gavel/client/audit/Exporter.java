@@ -21,9 +21,11 @@ import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.History;
-import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.HeadTable;
+import gavel.protocol.opening.Heads;
 import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.opening.Run;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.tally.ProvedPage;
 import gavel.wire.Digest;
@@ -91,9 +93,11 @@ public final class Exporter {
         export.write(
                 Export.RESERVES,
                 openings(
+                        auction,
                         0,
+                        Heads.NONE,
                         ChunkId.covering(Optional.empty(), reserves.size()),
-                        id -> Chunk.ofReserves(cluster, auction, id, reserves),
+                        id -> Run.ofReserves(auction, id, reserves),
                         Progress.NONE));
         for (int shard = 0; shard < cluster.shards(); shard++) {
             copyShard(day, shard);
@@ -146,12 +150,21 @@ public final class Exporter {
         progress.begin(
                 day.task("shares", shard),
                 lanes.stream().mapToLong(lane -> chunks(lane).size()).sum());
-        for (List<StampedBatch> lane : lanes) {
-            LaneId id = lane.getFirst().header().lane();
-            List<CheckedBatch> checked = Lane.check(lane, Progress.NONE);
+        List<List<CheckedBatch>> checked =
+                lanes.stream().map(lane -> Lane.check(lane, Progress.NONE)).toList();
+        Heads heads = HeadTable.of(checked, day.auction().bidders()::isBarred).heads();
+        for (List<CheckedBatch> lane : checked) {
+            LaneId id = lane.getFirst().batch().header().lane();
+            int length = heads.length(id);
             export.write(
                     Export.keys(shard, id),
-                    openings(shard, chunks(lane), chunk -> Chunk.ofBids(cluster, day.id(), chunk, checked), progress));
+                    openings(
+                            day.id(),
+                            shard,
+                            heads,
+                            ChunkId.covering(Optional.of(id), length),
+                            chunk -> Run.ofBids(day.id(), chunk, lane, length),
+                            progress));
         }
         int lots = day.result().lots().size();
         progress.begin(day.task("rows", shard), lots);
@@ -203,9 +216,16 @@ public final class Exporter {
         return ChunkId.covering(Optional.of(last.lane()), last.end());
     }
 
-    private List<OpenedChunk> openings(int shard, List<ChunkId> ids, Function<ChunkId, Chunk> check, Progress counted) {
+    private List<OpenedChunk> openings(
+            Digest auction, int shard, Heads heads, List<ChunkId> ids, Function<ChunkId, Run> run, Progress counted) {
         return each(ids, id -> {
-            OpenedChunk opened = archive.opening(shard, id, check.apply(id)).join();
+            OpenedChunk opened = archive.opening(
+                            auction,
+                            shard,
+                            id,
+                            found -> found.open(cluster.key(), run.apply(id), heads)
+                                    .isPresent())
+                    .join();
             counted.step(1);
             return opened;
         });

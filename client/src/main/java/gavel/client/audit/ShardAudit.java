@@ -4,6 +4,7 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.lane.Tip;
+import gavel.protocol.opening.EvidenceCheck;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.tally.Paging;
@@ -13,11 +14,8 @@ import gavel.protocol.tally.Standings;
 import gavel.protocol.tally.Tally;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Works one shard's tally out again from its lanes, and holds the published rows against it. */
@@ -63,14 +61,15 @@ final class ShardAudit {
         progress.begin(day.task("signatures", shard), entries);
         List<List<CheckedBatch>> checked = each(lanes, lane -> Lane.check(batches(lane), progress));
         progress.begin(day.task("shares", shard), entries);
-        List<Map.Entry<LaneId, long[]>> opened = each(checked, this::open);
-        if (opened.size() < cut.size()) {
+        EvidenceCheck shares = new EvidenceCheck(
+                day.cluster().key(), day.id(), checked, day.auction().bidders()::isBarred);
+        // Which entries need shares follows from the whole cut.
+        if (checked.size() < cut.size()
+                || each(checked, lane -> open(shares, lane)).size() < cut.size()) {
             return Optional.empty();
         }
         progress.begin(day.task("statuses", shard), 1);
-        Revealed revealed = reveal(
-                checked.stream().flatMap(List::stream).toList(),
-                opened.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        Revealed revealed = reveal(checked.stream().flatMap(List::stream).toList(), shares.opened());
         RowList rows = compare(revealed);
         progress.step(1);
         return Optional.of(new Outcome(
@@ -97,18 +96,17 @@ final class ShardAudit {
         return batches;
     }
 
-    private Map.Entry<LaneId, long[]> open(List<CheckedBatch> batches) {
+    private LaneId open(EvidenceCheck shares, List<CheckedBatch> batches) {
         LaneId lane = batches.getFirst().batch().header().lane();
         Export.Parts<OpenedChunk> file = Export.keys(shard, lane);
-        Opened opened = Fault.ifRefused(
-                Finding.Kind.SHARES,
-                file.name(),
-                () -> Opened.verify(day.cluster(), day.id(), Map.of(lane, batches), List.of(), export.read(file)));
-        progress.step(Opened.length(batches));
-        return Map.entry(lane, opened.amounts(lane));
+        return Fault.ifRefused(Finding.Kind.SHARES, file.name(), () -> {
+            shares.lane(lane, batches, export.read(file));
+            progress.step(Opened.length(batches));
+            return lane;
+        });
     }
 
-    private Revealed reveal(List<CheckedBatch> cut, Map<LaneId, long[]> amounts) {
+    private Revealed reveal(List<CheckedBatch> cut, Opened opened) {
         Register register = new Register(day.result().lots().size(), new SecureRandom().nextLong()).add(cut);
         Paging paging = new Paging(Standings.of(register, day.auction(), shard));
         int parts = Runtime.getRuntime().availableProcessors();
@@ -116,8 +114,7 @@ final class ShardAudit {
                 day.id(),
                 IntStream.range(0, parts)
                         .parallel()
-                        .mapToObj(part ->
-                                paging.hash(part, parts).open(lane -> Objects.requireNonNull(amounts.get(lane))))
+                        .mapToObj(part -> paging.hash(part, parts).open(opened::amounts))
                         .toList());
     }
 

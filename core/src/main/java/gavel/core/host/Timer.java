@@ -173,6 +173,8 @@ public enum Timer {
 
     /** Between the rounds in which an opening looks for work that is due. */
     OPENING_ROUND(ofMillis(20)),
+    /** Between the jobs that look for heads during bidding. Each ends with a copy of a bit for every entry. */
+    BETWEEN_FILINGS(ofMillis(100)),
     /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
     LAST_SECONDS(ofSeconds(5)),
     /**

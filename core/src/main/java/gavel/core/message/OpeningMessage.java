@@ -7,11 +7,12 @@ import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.SealedScalar;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.Roster;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.protocol.quorum.Vote;
 import gavel.wire.Digest;
@@ -43,14 +44,15 @@ public sealed interface OpeningMessage extends Message {
     /**
      * An opener asks for shares, to be sent as soon as the rules allow.
      *
+     * @param skipped the positions that it wants none of
      * @param form of the combination that it means to make. It can make a plain one of blinded shares
      */
     @Tag(90)
-    record Ask(Digest auction, ChunkId chunk, Form form) implements OfChunk {}
+    record Ask(Digest auction, ChunkId chunk, Places skipped, Form form) implements OfChunk {}
 
     /** Like {@link Ask}, but only for a worker that would be idle. A quorum has been asked, and some of it may be slow. */
     @Tag(103)
-    record Invite(Digest auction, ChunkId chunk, Form form) implements OfChunk {}
+    record Invite(Digest auction, ChunkId chunk, Places skipped, Form form) implements OfChunk {}
 
     /** Takes back an {@link Ask} or an {@link Invite}. */
     @Tag(104)
@@ -58,7 +60,7 @@ public sealed interface OpeningMessage extends Message {
 
     /** The sender's shares. They need no proof yet: its confirmation will be one. */
     @Tag(91)
-    record Shared(Digest auction, ChunkId chunk, Form form, Elements shares) implements OfChunk {
+    record Shared(Digest auction, ChunkId chunk, Places skipped, Form form, Elements shares) implements OfChunk {
         public Shared {
             ChunkId.requireFits(shares);
         }
@@ -66,7 +68,7 @@ public sealed interface OpeningMessage extends Message {
 
     /** A quorum's shares as the opener combined them, not yet proved. */
     @Tag(92)
-    record Propose(Digest auction, ChunkId chunk, Form form, Claim claim) implements OfChunk {
+    record Propose(Digest auction, ChunkId chunk, Places skipped, Form form, Claim claim) implements OfChunk {
         public Propose {
             ChunkId.requireFits(claim.elements());
         }
@@ -85,8 +87,11 @@ public sealed interface OpeningMessage extends Message {
             requireValidators(proofs.size());
         }
 
-        public Whole with(Claim proposed) {
-            return new Whole(auction, new Combination(chunk, form, proposed, proofs), Optional.of(testimony));
+        public Whole with(Places skipped, Claim proposed) {
+            return new Whole(
+                    auction,
+                    new Combination(chunk, Optional.of(skipped), form, proposed, proofs),
+                    Optional.of(testimony));
         }
     }
 
@@ -125,7 +130,7 @@ public sealed interface OpeningMessage extends Message {
     @Tag(99)
     record WantRelease(Digest auction) implements OpeningMessage {}
 
-    /** K for each ciphertext of a chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
+    /** K for each valid head of a chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
     @Tag(100)
     record Keys(Digest auction, ChunkId chunk, Elements keys) implements OfChunk {
         public Keys {
@@ -142,9 +147,9 @@ public sealed interface OpeningMessage extends Message {
     @Tag(101)
     record Witnessed(Digest auction, ChunkId chunk, Signature endorsement) implements OpeningMessage {}
 
-    /** A chunk's amounts, signed by so many witnesses that one is honest. */
+    /** What a chunk's heads open to, signed by so many witnesses that one is honest. */
     @Tag(102)
-    record Unsealed(Digest auction, ChunkId chunk, Cents cents, List<Endorsement> witnesses) implements OfChunk {
+    record Unsealed(Digest auction, ChunkId chunk, OpenedHeads heads, List<Endorsement> witnesses) implements OfChunk {
         public Unsealed {
             witnesses = Endorsement.bounded(witnesses);
         }

@@ -7,6 +7,7 @@ import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.protocol.opening.Endorsement;
+import gavel.protocol.opening.OpenedHeads;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -64,7 +65,7 @@ final class AmountsVerifier {
         return Jobs.job(() -> witnessed(all), witnessed -> {
             List<Pending> senders = List.copyOf(taken.keySet());
             for (int i = 0; i < all.size(); i++) {
-                conclude(senders.get(i), all.get(i).cents().amounts(), witnessed.get(i));
+                conclude(senders.get(i), all.get(i).heads(), witnessed.get(i));
             }
             queue();
         });
@@ -73,17 +74,17 @@ final class AmountsVerifier {
     private BitSet witnessed(List<Unsealed> all) {
         List<Endorsement.Endorsed> claims = all.stream()
                 .map(one -> new Endorsement.Endorsed(
-                        one.cents().statement(parts.auction(), self.shard(), one.chunk()), one.witnesses()))
+                        one.heads().statement(parts.auction(), self.shard(), one.chunk()), one.witnesses()))
                 .toList();
         return Endorsement.sufficient(self.cluster(), claims, self.cluster().overlap());
     }
 
-    private void conclude(Pending from, long[] cents, boolean witnessed) {
-        if (!witnessed || cents.length != 2 * from.state.source.size()) {
+    private void conclude(Pending from, OpenedHeads heads, boolean witnessed) {
+        if (!witnessed) {
             parts.peers().caught(from.sender);
         } else if (from.state.isLocked()) {
             self.host().mark(Mark.TRUSTED_AMOUNTS);
-            parts.chunks().move(from.state, new ChunkState.Open(cents));
+            parts.chunks().move(from.state, new ChunkState.Open(heads));
             onOpen.accept(from.state);
         }
     }

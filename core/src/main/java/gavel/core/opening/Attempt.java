@@ -17,6 +17,7 @@ import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt {
     private final ChunkState state;
+    private final Places skipped;
     private final Form form;
     private final Parts parts;
     private final Self self;
@@ -72,17 +74,20 @@ final class Attempt {
         this.self = parts.self();
         this.state = state;
         this.form = parts.blinds().form();
+        this.skipped = parts.heads().needless(state.id);
         this.review = review;
         this.answers = collect(List.of());
     }
 
-    /** Whether its chunk has a combination, or the blinds have opened since it began. */
+    /** Whether its chunk has a combination, or since it began the blinds have opened or one of its bids was barred. */
     boolean isOver() {
-        return state.isCombined() || form != parts.blinds().form();
+        return state.isCombined()
+                || form != parts.blinds().form()
+                || !skipped.hasAll(parts.heads().forbidden(state.id));
     }
 
     void onShared(int sender, Shared shared) {
-        if (expects(sender)) {
+        if (expects(sender) && shared.skipped().equals(skipped)) {
             shares.putIfAbsent(sender, shared);
             step();
         }
@@ -124,7 +129,7 @@ final class Attempt {
                     && parts.peers().isWilling(spare)
                     && parts.blinds().admit(spare, form)
                     && invited.add(spare)) {
-                self.send(spare, new Invite(parts.auction(), state.id, form));
+                self.send(spare, new Invite(parts.auction(), state.id, skipped, form));
             }
         }
     }
@@ -150,10 +155,10 @@ final class Attempt {
     /** One that holds another opener's combination answers either message with that. */
     private void ask(int validator) {
         if (!shares.containsKey(validator)) {
-            self.send(validator, new Ask(parts.auction(), state.id, form));
+            self.send(validator, new Ask(parts.auction(), state.id, skipped, form));
         }
         if (proposal != null) {
-            self.send(validator, new Propose(parts.auction(), state.id, form, proposal.claim()));
+            self.send(validator, new Propose(parts.auction(), state.id, skipped, form, proposal.claim()));
         }
     }
 
@@ -183,7 +188,10 @@ final class Attempt {
             state.order.stream()
                     .filter(validator -> expects(validator) && !shares.containsKey(validator))
                     .forEach(validator -> self.send(validator, new Enough(parts.auction(), state.id, form)));
-            return Jobs.job(() -> Proposal.combine(state.source.checked().ciphertexts(), members), this::propose);
+            return Jobs.job(
+                    () -> Proposal.combine(
+                            skipped, state.source.checked(skipped).ciphertexts(), members),
+                    this::propose);
         });
     }
 
@@ -216,7 +224,7 @@ final class Attempt {
         }
         List<Confirm> confirms =
                 judged.members().keySet().stream().map(confirmations::get).toList();
-        Optional<Fold> folded = state.confirmed(judged.claim()).map(ChunkState.Offer::fold);
+        Optional<Fold> folded = state.confirmed(skipped, judged.claim()).map(ChunkState.Offer::fold);
         return Jobs.job(() -> judge(judged, folded, confirms), judgement -> {
             judgement.liars().forEach(parts.peers()::caught);
             if (judgement.liars().isEmpty()) {
@@ -231,8 +239,8 @@ final class Attempt {
         List<Endorsement> endorsements = confirms.stream()
                 .map(confirm -> new Endorsement(confirm.proof().validator(), confirm.endorsement()))
                 .toList();
-        Openable openable = state.source.checked().bodies().openable();
-        Fold fold = folded.or(() -> state.source.checked().ciphertexts().fold(judged.claim()))
+        Openable openable = state.source.checked(skipped).openable();
+        Fold fold = folded.or(() -> state.source.checked(skipped).ciphertexts().fold(judged.claim()))
                 .orElseThrow();
         Fold.Sums sums = fold.sums();
         Digest statement =
@@ -246,7 +254,7 @@ final class Attempt {
     /** Those who confirmed have the claim, and need only the rest. */
     private void announce(Proposal made, Proved proofs) {
         proved = true;
-        Whole whole = proofs.with(made.claim());
+        Whole whole = proofs.with(skipped, made.claim());
         Map<Boolean, List<Peer>> byClaim = self.shardPeers().stream()
                 .collect(Collectors.partitioningBy(peer -> confirmations.containsKey(peer.validator())));
         byClaim.forEach((hasClaim, peers) -> self.host().send(peers, hasClaim ? proofs : whole));

@@ -10,22 +10,22 @@ import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.Places;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How far one chunk has got in this process. {@link Chunks} moves it, and only in these ways:
  *
  * <pre>
- * uncombined -> locked       a blinded combination was verified
+ * uncombined -> locked       a combination was verified
  * locked     -> open         its keys were computed or checked, or its amounts came with witnesses
- * locked     -> uncombined   it has a wrong blind, which only a log of version 1 can hold
- * uncombined -> open         a plain combination was verified
+ * locked     -> uncombined   it has a bid of a key that has been barred since, or a wrong blind from a log of version 1
  * </pre>
  */
 final class ChunkState {
@@ -35,8 +35,8 @@ final class ChunkState {
     static final class Uncombined implements Stage {
         final Map<Integer, Offer> offers = new HashMap<>();
 
-        @Nullable
-        Shared shared;
+        /** By the positions that they skip. */
+        Map<Places, Shared> shared = Map.of();
 
         /** Whether there has been any sign of a combination that this validator did not start. */
         boolean begunElsewhere;
@@ -45,14 +45,13 @@ final class ChunkState {
     /** An opener's latest proposal, the answer given to it, and the sums that were taken over it. */
     record Offer(Propose proposal, Confirm confirm, Fold fold, KeyCheck keyCheck) {}
 
-    /** A verified blinded combination that is waiting for the blinds. Those who confirmed it can check its keys. */
+    /** A verified combination. Those who confirmed it can check its keys. */
     record Locked(Combination combination, Openable openable, Optional<Prepared> prepared) implements Stage {}
 
     /** All of a check of the keys that can be done without the blinds. */
     record Prepared(KeyCheck check, Quorum members) {}
 
-    /** Nobody may change the array. */
-    record Open(long[] cents) implements Stage {}
+    record Open(OpenedHeads heads) implements Stage {}
 
     final ChunkId id;
     final Source source;
@@ -63,7 +62,7 @@ final class ChunkState {
     /** A bit for each validator whose turn to open it comes before this one's. */
     final long ahead;
 
-    final long foundNs;
+    long foundNs;
 
     private Stage stage = new Uncombined();
     private boolean advancing;
@@ -92,10 +91,11 @@ final class ChunkState {
     }
 
     /** What this validator made of a claim, if it has confirmed that and the chunk is still uncombined. */
-    Optional<Offer> confirmed(Claim claim) {
+    Optional<Offer> confirmed(Places skipped, Claim claim) {
         return stage instanceof Uncombined given
                 ? given.offers.values().stream()
-                        .filter(offer -> offer.proposal().claim().equals(claim))
+                        .filter(offer -> offer.proposal().skipped().equals(skipped)
+                                && offer.proposal().claim().equals(claim))
                         .findFirst()
                 : Optional.empty();
     }

@@ -10,7 +10,11 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Heads;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.Run;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,15 +34,19 @@ final class Chunks {
     private final Self self;
     private final Auction auction;
     private final FirmLanes lanes;
+    private final HeadFinder finder;
     private final Turns turns;
+    private final boolean seesEveryLane;
     private final Map<Optional<LaneId>, ChunkId> next = new HashMap<>();
     private final Map<ChunkId, ChunkState> found = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> uncombined = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> locked = new LinkedHashMap<>();
-    private final Map<ChunkId, Source.Prefix> prefixes = new HashMap<>();
+    private final Map<ChunkId, Workings> begun = new HashMap<>();
     private boolean foundAll;
 
-    Chunks(Self self, Auction auction, FirmLanes lanes, Turns turns) {
+    Chunks(Self self, Auction auction, FirmLanes lanes, HeadFinder finder, Turns turns, boolean seesEveryLane) {
+        this.finder = finder;
+        this.seesEveryLane = seesEveryLane;
         this.self = self;
         this.auction = auction;
         this.lanes = lanes;
@@ -54,17 +62,20 @@ final class Chunks {
         Digest id = auction.id();
         List<Ciphertext> reserves = self.shard() == 0 ? auction.reserves() : List.of();
         for (ChunkId chunk : newlyWhole(Optional.empty(), reserves.size(), true)) {
-            fresh.add(add(chunk, Source.ofReserves(self.cluster(), id, chunk, reserves)));
+            fresh.add(add(chunk, Run.ofReserves(id, chunk, reserves), Long.MAX_VALUE));
         }
         for (LaneId lane : lanes.lanes()) {
             List<CheckedBatch> firm = lanes.firm(lane);
-            for (ChunkId chunk : newlyWhole(Optional.of(lane), Opened.length(firm), lanes.complete(lane))) {
-                fresh.add(add(
-                        chunk,
-                        Source.ofBids(self.cluster(), id, chunk, firm, Optional.ofNullable(prefixes.remove(chunk)))));
+            int length = finder.heads().length(lane);
+            for (ChunkId chunk :
+                    newlyWhole(Optional.of(lane), length, lanes.complete(lane) && length == Opened.length(firm))) {
+                long stampNs = chunk.end() <= length
+                        ? Run.holding(firm, chunk.end() - 1).batch().stampNs()
+                        : Long.MAX_VALUE;
+                fresh.add(add(chunk, Run.ofBids(id, chunk, firm, length), stampNs));
             }
         }
-        foundAll = lanes.complete();
+        foundAll = finder.isFinal();
         return fresh;
     }
 
@@ -75,14 +86,29 @@ final class Chunks {
                 .toList();
     }
 
-    Optional<Source.Prefix> prefix(ChunkId id) {
-        return Optional.ofNullable(prefixes.get(id));
+    /** Of a chunk that is not whole yet. */
+    Workings workings(ChunkId id) {
+        return begun.computeIfAbsent(id, _ -> new Workings(self.cluster().key()));
     }
 
-    /** It is of no use once its chunk is whole. */
-    void keep(ChunkId id, Source.Prefix prefix) {
-        if (!found.containsKey(id)) {
-            prefixes.put(id, prefix);
+    /**
+     * Whether a combination can be kept. It must open nothing that has to stay sealed. Its honest members have seen that it
+     * has every head, and a process that knows the whole cut sees to that again.
+     */
+    boolean fits(Combination combination) {
+        Heads heads = finder.heads();
+        return seesEveryLane && finder.isFinal()
+                ? heads.allow(combination.chunk(), combination.skips())
+                : combination.skips().hasAll(heads.forbidden(combination.chunk()));
+    }
+
+    /** Has the chunks combined again whose combinations no longer fit, as after a bar. */
+    void dropMisfits() {
+        for (ChunkState state : List.copyOf(locked.values())) {
+            if (state.stage() instanceof Locked held && !fits(held.combination())) {
+                move(state, new Uncombined());
+                state.foundNs = self.host().monotonicNs();
+            }
         }
     }
 
@@ -106,7 +132,7 @@ final class Chunks {
             return;
         }
         state.moveTo(next);
-        state.source.forgetCheck();
+        state.source.forgetWork();
         uncombined.remove(state.id);
         locked.remove(state.id);
         switch (next) {
@@ -126,9 +152,9 @@ final class Chunks {
         if (!allHeld() || !locked.isEmpty()) {
             return Optional.empty();
         }
-        SortedMap<ChunkId, long[]> amounts = new TreeMap<>();
-        found.forEach((id, state) -> amounts.put(id, ((Open) state.stage()).cents()));
-        return Optional.of(Opened.of(amounts));
+        SortedMap<ChunkId, OpenedHeads> amounts = new TreeMap<>();
+        found.forEach((id, state) -> amounts.put(id, ((Open) state.stage()).heads()));
+        return Optional.of(Opened.of(finder.heads(), amounts));
     }
 
     /** The chunks of a lane that have become whole since this was last asked. */
@@ -142,7 +168,9 @@ final class Chunks {
         return whole;
     }
 
-    private ChunkState add(ChunkId id, Source source) {
+    private ChunkState add(ChunkId id, Run run, long stampNs) {
+        Source source = new Source(self.cluster().key(), run, stampNs, workings(id));
+        begun.remove(id);
         ChunkState state = new ChunkState(
                 id, source, turns.order(id), self.validator(), self.host().monotonicNs());
         found.put(id, state);

@@ -12,7 +12,6 @@ import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Offer;
-import gavel.core.opening.ChunkState.Open;
 import gavel.core.opening.ChunkState.Prepared;
 import gavel.core.opening.ChunkState.Stage;
 import gavel.core.opening.ChunkState.Uncombined;
@@ -24,8 +23,8 @@ import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
-import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.HashSet;
@@ -70,7 +69,7 @@ final class CombinationStore {
     void load(ChunkState state, long longAgoNs) {
         Optional<Whole> stored = stored(self, parts.auction(), state.id);
         stored.ifPresent(whole -> whole.testimony()
-                .filter(_ -> whole.form() == Form.BLINDED && isUsable(whole.combination()))
+                .filter(_ -> isUsable(whole.combination()))
                 .ifPresentOrElse(
                         word -> parts.chunks()
                                 .move(state, new Locked(whole.combination(), word.openable(), Optional.empty())),
@@ -87,11 +86,7 @@ final class CombinationStore {
                 .map(combination -> new Whole(
                         auction,
                         combination,
-                        Tables.TESTIMONIES.get(
-                                self.store(),
-                                auction,
-                                chunk,
-                                combination.claim().digest())));
+                        Tables.TESTIMONIES.get(self.store(), auction, chunk, combination.digest())));
     }
 
     /** Does what is now possible about a sender's messages for a chunk. */
@@ -132,9 +127,9 @@ final class CombinationStore {
     private void join(ChunkId id, Uncombined chunk, int opener, Proved proved) {
         inbox.take(opener, id, Propose.class)
                 .or(() -> Optional.ofNullable(chunk.offers.get(opener)).map(Offer::proposal))
-                .map(Propose::claim)
-                .filter(claim -> claim.digest().equals(proved.claim()))
-                .map(proved::with)
+                .filter(propose ->
+                        Combination.digest(propose.skipped(), propose.claim()).equals(proved.claim()))
+                .map(propose -> proved.with(propose.skipped(), propose.claim()))
                 .ifPresentOrElse(
                         whole -> inbox.put(opener, whole), () -> self.send(opener, new Want(parts.auction(), id)));
     }
@@ -148,8 +143,9 @@ final class CombinationStore {
         }
         Whole whole = inbox.take(sender, state.id, Whole.class).orElseThrow();
         IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
-        Optional<KeyCheck> keyCheck =
-                state.confirmed(whole.combination().claim()).map(Offer::keyCheck);
+        Optional<KeyCheck> keyCheck = state.confirmed(
+                        whole.combination().skips(), whole.combination().claim())
+                .map(Offer::keyCheck);
         return state.advancingJob(() -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
             verified.ifPresentOrElse(
                     next -> keep(state, sender, whole, next),
@@ -158,11 +154,11 @@ final class CombinationStore {
         });
     }
 
-    /** Whether every blind in it is in the log here, and none is known to be wrong. */
+    /** Whether it has the right positions, every blind in it is in the log here, and none is known to be wrong. */
     private boolean isUsable(Combination combination) {
-        return combination.form() == Form.PLAIN
-                || combination.members().stream()
-                        .allMatch(member -> parts.blinds().admit(member, Form.BLINDED));
+        return parts.chunks().fits(combination)
+                && combination.members().stream()
+                        .allMatch(member -> parts.blinds().admit(member, combination.form()));
     }
 
     /** Where it brings its chunk, unless it is forged. */
@@ -170,14 +166,11 @@ final class CombinationStore {
             Source source, Whole whole, IntFunction<Element> shareKeys, Optional<KeyCheck> keyCheck) {
         Combination combination = whole.combination();
         return openableIfProved(source, whole, shareKeys)
-                .map(openable -> whole.form() == Form.PLAIN
-                        ? new Open(source.bodies(openable)
-                                .amounts(combination.claim().elements()))
-                        : new Locked(
-                                combination,
-                                openable,
-                                keyCheck.map(check -> new Prepared(
-                                        check, new Quorum(self.cluster().key(), combination.members())))));
+                .map(openable -> new Locked(
+                        combination,
+                        openable,
+                        keyCheck.map(check ->
+                                new Prepared(check, new Quorum(self.cluster().key(), combination.members())))));
     }
 
     private Optional<Openable> openableIfProved(Source source, Whole whole, IntFunction<Element> shareKeys) {
@@ -186,13 +179,17 @@ final class CombinationStore {
             return whole.testimony()
                     .filter(word -> word.proves(self.cluster(), parts.auction(), self.shard(), combination, shareKeys))
                     .map(Testimony::openable)
-                    .filter(openable -> openable.size() == source.size());
+                    .filter(openable -> openable.size() == combination.skips().rest(source.size()).length);
         }
-        Chunk chunk = source.checked();
+        if (!combination.skips().isEmpty()) {
+            // Only the testimony says that its members agreed to skip these.
+            return Optional.empty();
+        }
+        Chunk chunk = source.checked(Places.NONE);
         return chunk.ciphertexts()
                 .fold(combination.claim())
                 .filter(fold -> fold.provesCombination(combination.proofs(), shareKeys))
-                .map(_ -> chunk.bodies().openable());
+                .map(_ -> chunk.openable());
     }
 
     /** The blinds may have opened while it was being verified, so it is judged once more. */
@@ -201,11 +198,7 @@ final class CombinationStore {
         if (isUsable(combination)) {
             whole.testimony()
                     .ifPresent(testimony -> Tables.TESTIMONIES.put(
-                            self.store(),
-                            testimony,
-                            parts.auction(),
-                            whole.chunk(),
-                            combination.claim().digest()));
+                            self.store(), testimony, parts.auction(), whole.chunk(), combination.digest()));
             Tables.keep(self.store(), Tables.COMBINATIONS, combination, parts.auction(), whole.chunk());
             parts.chunks().move(state, next);
             // The sender has the combination, so whatever it still asks needs no answer.

@@ -4,13 +4,14 @@ import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
-import gavel.core.opening.Source.Prefix;
 import gavel.protocol.lane.CheckedBatch;
-import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
-import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.Places;
+import gavel.protocol.opening.Run;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -23,6 +24,9 @@ final class LaneEnds {
     private final Parts parts;
     private final FirmLanes lanes;
 
+    /** How far into its lane each chunk has been shared. */
+    private final Map<ChunkId, Integer> sharedUntil = new HashMap<>();
+
     LaneEnds(Parts parts, FirmLanes lanes) {
         this.parts = parts;
         this.lanes = lanes;
@@ -34,8 +38,8 @@ final class LaneEnds {
         for (ChunkId id : parts.chunks().unfinished()) {
             List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
             int from = unshared(id);
-            if (from < Opened.length(firm)
-                    && Source.holding(firm, from, from + 1).getFirst().batch().stampNs() < oldNs
+            if (from < parts.heads().length(id.lane().orElseThrow())
+                    && Run.holding(firm, from).batch().stampNs() < oldNs
                     && expectsToBeAsked(id)) {
                 parts.jobs().addOptional(new Task(id), () -> extend(id));
             }
@@ -55,29 +59,26 @@ final class LaneEnds {
 
     private Optional<Job<?>> extend(ChunkId id) {
         List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
-        Optional<Prefix> done = parts.chunks().prefix(id);
+
         int from = unshared(id);
-        int to = Opened.length(firm);
+        int to = parts.heads().length(id.lane().orElseThrow());
         if (to <= from
                 || to >= id.end()
                 || parts.chunks().get(id).isPresent()
                 || parts.jobs().isSharing(new Task(id))) {
             return Optional.empty();
         }
-        List<CheckedBatch> batches = Source.holding(firm, from, to);
+        Run run = Run.ofBids(parts.auction(), id, firm, to);
+        Places skipped = parts.heads().needless(id);
+        Workings workings = parts.chunks().workings(id);
         return parts.gate()
                 .permit(Form.BLINDED)
                 .flatMap(permit -> Jobs.job(
-                        () -> {
-                            Chunk piece = Chunk.ofBids(parts.self().cluster(), parts.auction(), from, to, batches);
-                            Prefix more = new Prefix(piece, permit.shares(piece));
-                            return done.map(before -> before.followedBy(more)).orElse(more);
-                        },
-                        prefix -> parts.chunks().keep(id, prefix)));
+                        () -> workings.shares(run, skipped, permit, Form.BLINDED), _ -> sharedUntil.put(id, to)));
     }
 
     private int unshared(ChunkId id) {
-        return id.start() + parts.chunks().prefix(id).map(Prefix::size).orElse(0);
+        return sharedUntil.getOrDefault(id, id.start());
     }
 
     private boolean expectsToBeAsked(ChunkId id) {

@@ -48,6 +48,13 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class Opening {
+    public enum Purpose {
+        AMOUNTS,
+        /** To store the evidence of some of a settled auction's lanes. */
+        SOME_EVIDENCE,
+        /** The same for its last lanes, after which the store has all of it. */
+        LAST_EVIDENCE
+    }
 
     /** The facts that decide what can be done. When one changes, everything that waits is looked at again. */
     private record Conditions(
@@ -56,7 +63,7 @@ public final class Opening {
     private final Self self;
     private final Auction auction;
     private final Runnable onChange;
-    private final boolean isLast;
+    private final Purpose purpose;
     private final Parts parts;
     private final LaneEnds laneEnds;
     private final Sharer sharer;
@@ -68,16 +75,16 @@ public final class Opening {
     private final Unblinder unblinder;
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
+    private boolean finished;
     private boolean ticking;
     private boolean stopped;
 
-    /** It does nothing until {@link #advance} is called. {@code onChange} runs when {@link #opened} has its value. */
+    /** It does nothing until {@link #advance} is called. {@code onChange} runs when it has finished. */
     public Opening(
             Self self, KeyShare key, Auction auction, FirmLanes lanes, Consumer<Command> submit, Runnable onChange) {
-        this(self, key, auction, lanes, submit, onChange, true);
+        this(self, key, auction, lanes, submit, onChange, Purpose.AMOUNTS);
     }
 
-    /** @param isLast false if {@code lanes} are only some of the cut's, and others have yet to be opened after them */
     public Opening(
             Self self,
             KeyShare key,
@@ -85,8 +92,8 @@ public final class Opening {
             FirmLanes lanes,
             Consumer<Command> submit,
             Runnable onChange,
-            boolean isLast) {
-        this.isLast = isLast;
+            Purpose purpose) {
+        this.purpose = purpose;
         this.self = self;
         this.auction = auction;
         this.onChange = onChange;
@@ -97,13 +104,23 @@ public final class Opening {
         Jobs jobs = new Jobs(self, this::priority);
         PeerHealth peers = new PeerHealth(self);
         Turns turns = new Turns(self, auction, peers, jobs);
-        Chunks chunks = new Chunks(self, auction, lanes, turns);
+        HeadFinder finder = new HeadFinder(self, auction, lanes, this::onHeads);
+        Chunks chunks = new Chunks(self, auction, lanes, finder, turns, purpose == Purpose.AMOUNTS);
         Blinds blinds = new Blinds(self, auction);
         Inbox inbox = new Inbox(
                 self.cluster().size(),
                 message -> message.form() == Form.BLINDED || blinds.open().isPresent());
         parts = new Parts(
-                self, auction.id(), blinds, new Gate(self, key, auction, blinds), peers, turns, jobs, inbox, chunks);
+                self,
+                auction.id(),
+                blinds,
+                new Gate(self, key, auction, blinds),
+                peers,
+                turns,
+                jobs,
+                inbox,
+                finder,
+                chunks);
 
         laneEnds = new LaneEnds(parts, lanes);
         sharer = new Sharer(parts, this::review);
@@ -112,7 +129,7 @@ public final class Opening {
         unlocker = new Unlocker(parts, auction, submit);
         releaser = new Releaser(parts, auction, this::onBlindsOpen);
         witnesses = new Witnesses(parts);
-        unblinder = new Unblinder(parts, witnesses, this::progress);
+        unblinder = new Unblinder(parts, witnesses, purpose == Purpose.AMOUNTS, this::progress);
     }
 
     /** Whether the store has a whole opening of the auction, with the batches under it. */
@@ -149,6 +166,7 @@ public final class Opening {
                         !yields
                                 ? Integer.MAX_VALUE
                                 : self.strain().isHigh() ? 0 : self.host().spareWorkers());
+        parts.finder().advance();
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - Timer.COMBINED_AFTER.ns();
@@ -210,6 +228,11 @@ public final class Opening {
         unblinder.prepareAtMost(chunks);
     }
 
+    /** Whether it has done what it is for. */
+    public boolean isFinished() {
+        return finished;
+    }
+
     /** Every amount in this shard's cut, once all are opened and verified. */
     public Optional<Opened> opened() {
         return Optional.ofNullable(opened);
@@ -221,7 +244,7 @@ public final class Opening {
      */
     public static long backlogNs(List<Opening> all) {
         List<Opening> pressing = all.stream()
-                .filter(opening -> opening.opened == null && opening.priority() != Priority.BACKGROUND)
+                .filter(opening -> !opening.finished && opening.priority() != Priority.BACKGROUND)
                 .toList();
         return (pressing.isEmpty() ? all : pressing)
                 .stream()
@@ -239,12 +262,25 @@ public final class Opening {
     public void stop() {
         stopped = true;
         parts.jobs().stop();
+        parts.finder().stop();
         combinations.stop();
     }
 
     /** A job keeps the priority that it starts with, so this rises at the close and does not wait for the cut. */
     private Priority priority() {
         return parts.turns().closed() && auction.stage() != Stage.SETTLED ? Priority.NORMAL : Priority.BACKGROUND;
+    }
+
+    private void onHeads(boolean stricter) {
+        if (stopped) {
+            return;
+        }
+        if (stricter) {
+            parts.chunks().dropMisfits();
+            unblinder.start(List.copyOf(parts.chunks().locked()));
+        }
+        advance();
+        reviewInbox();
     }
 
     private void onBlindsOpen(OpenBlinds open) {
@@ -300,18 +336,15 @@ public final class Opening {
     /** Votes or hands over the amounts if that was the last chunk, and keeps the timer going while it is needed. */
     private void conclude() {
         unlocker.advance();
-        if (opened == null && parts.blinds().open().isPresent()) {
-            parts.chunks().opened().ifPresent(all -> {
-                opened = all;
-                if (isLast) {
-                    Tables.keep(
-                            self.store(),
-                            Tables.FINISHED,
-                            new Tables.Finished(auction.listing().closeNs()),
-                            auction.id());
-                }
-                self.host().after(Duration.ZERO, onChange);
-            });
+        if (!finished && parts.blinds().open().isPresent() && parts.chunks().allHeld()) {
+            if (purpose == Purpose.AMOUNTS) {
+                parts.chunks().opened().ifPresent(all -> {
+                    opened = all;
+                    finish();
+                });
+            } else {
+                finish();
+            }
         }
         if (!ticking && isWaiting()) {
             ticking = true;
@@ -319,10 +352,22 @@ public final class Opening {
         }
     }
 
+    private void finish() {
+        finished = true;
+        if (purpose != Purpose.SOME_EVIDENCE) {
+            Tables.keep(
+                    self.store(),
+                    Tables.FINISHED,
+                    new Tables.Finished(auction.listing().closeNs()),
+                    auction.id());
+        }
+        self.host().after(Duration.ZERO, onChange);
+    }
+
     private boolean isWaiting() {
         boolean combining =
                 parts.blinds().suffice() && !parts.chunks().uncombined().isEmpty();
-        return !stopped && (opened == null ? combining || parts.turns().hurried() : !witnesses.isIdle());
+        return !stopped && (!finished ? combining || parts.turns().hurried() : !witnesses.isIdle());
     }
 
     private boolean tick() {

@@ -1,6 +1,7 @@
 package gavel.core.opening;
 
 import gavel.core.host.Self;
+import gavel.protocol.opening.Heads;
 import gavel.wire.Digest;
 
 /** What the roles of one opening have in common. */
@@ -13,7 +14,11 @@ record Parts(
         Turns turns,
         Jobs jobs,
         Inbox inbox,
+        HeadFinder finder,
         Chunks chunks) {
+    Heads heads() {
+        return finder.heads();
+    }
 
     long nowNs() {
         return self.host().monotonicNs();

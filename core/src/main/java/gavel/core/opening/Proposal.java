@@ -9,6 +9,8 @@ import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.Quorum;
 import gavel.crypto.tdh2.ShareProof;
+import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Places;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +33,7 @@ record Proposal(SortedMap<Integer, Member> members, Claim claim, Digest digest) 
 
     record Liars(List<Integer> validators) implements Outcome {}
 
-    static Outcome combine(CheckedCiphertexts ciphertexts, SortedMap<Integer, Member> members) {
+    static Outcome combine(Places skipped, CheckedCiphertexts ciphertexts, SortedMap<Integer, Member> members) {
         List<Points> shares = new ArrayList<>();
         List<Integer> liars = new ArrayList<>();
         members.forEach((validator, member) -> member.shares()
@@ -47,7 +49,7 @@ record Proposal(SortedMap<Integer, Member> members, Claim claim, Digest digest) 
                 quorum.combineElements(
                         members.values().stream().map(Member::shareKey).toList()),
                 Elements.of(ciphertexts.unblind(quorum.combine(shares), blind)));
-        return new Combined(new Proposal(members, claim, claim.digest()));
+        return new Combined(new Proposal(members, claim, Combination.digest(skipped, claim)));
     }
 
     /**

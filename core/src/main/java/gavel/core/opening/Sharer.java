@@ -13,13 +13,20 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
-/** Answers openers: with this validator's shares of a chunk, and then with its proved share of their proposal. */
+/**
+ * Answers openers: with this validator's shares of a chunk, and then with its proved share of their proposal.
+ * A request waits until the heads that are known here allow what it skips, since its opener may have seen more of the lanes.
+ */
 final class Sharer {
     private final Parts parts;
     private final Inbox inbox;
@@ -34,18 +41,19 @@ final class Sharer {
 
     /** Does what is now possible about an opener's messages for a chunk that has no combination here. */
     void review(ChunkState state, Uncombined given, int opener) {
-        if (wantsShares(opener, state.id)) {
+        wanted(opener, state.id).ifPresent(skipped -> {
             given.begunElsewhere = true;
-            if (given.shared != null) {
+            Shared shared = given.shared.get(skipped);
+            if (shared != null) {
                 onEnough(opener, state.id);
-                parts.self().send(opener, given.shared);
+                parts.self().send(opener, shared);
             } else if (inbox.peek(opener, state.id, Ask.class).isPresent()) {
                 parts.jobs().add(Step.SHARE, parts.self().validator(), state.id, () -> share(state, given));
             } else {
                 parts.jobs().addOptional(state.id, () -> share(state, given));
             }
-        }
-        inbox.peek(opener, state.id, Propose.class).ifPresent(propose -> {
+        });
+        proposal(opener, state.id).ifPresent(propose -> {
             Offer offer = given.offers.get(opener);
             if (offer != null && offer.proposal().equals(propose)) {
                 inbox.take(opener, state.id, Propose.class);
@@ -61,30 +69,50 @@ final class Sharer {
         inbox.take(opener, chunk, Invite.class);
     }
 
-    private boolean wantsShares(int opener, ChunkId chunk) {
-        return inbox.peek(opener, chunk, Ask.class).isPresent()
-                || inbox.peek(opener, chunk, Invite.class).isPresent();
+    /** What the opener's request skips. */
+    private Optional<Places> wanted(int opener, ChunkId chunk) {
+        return inbox.peek(opener, chunk, Ask.class)
+                .map(Ask::skipped)
+                .or(() -> inbox.peek(opener, chunk, Invite.class).map(Invite::skipped))
+                .filter(skipped -> parts.heads().allow(chunk, skipped));
+    }
+
+    private Optional<Propose> proposal(int opener, ChunkId chunk) {
+        return inbox.peek(opener, chunk, Propose.class)
+                .filter(propose -> parts.heads().allow(chunk, propose.skipped()));
     }
 
     private Optional<Job<?>> share(ChunkState state, Uncombined given) {
+        Set<Places> requests = state.order.stream()
+                .flatMap(opener -> wanted(opener, state.id).stream())
+                .collect(Collectors.toSet());
         if (state.isCombined()
-                || given.shared != null
                 || parts.jobs().isSharing(state.id)
-                || state.order.stream().noneMatch(opener -> wantsShares(opener, state.id))) {
+                || given.shared.keySet().containsAll(requests)) {
             return Optional.empty();
         }
         Form form = parts.gate().ownForm();
         return parts.gate()
                 .permit(form)
-                .flatMap(permit -> Jobs.job(() -> state.source.shares(permit, form), shares -> {
-                    given.shared = new Shared(parts.auction(), state.id, form, shares);
-                    review.accept(state);
-                }));
+                .flatMap(permit -> Jobs.job(
+                        () -> requests.stream()
+                                .collect(Collectors.toMap(
+                                        skipped -> skipped,
+                                        skipped -> new Shared(
+                                                parts.auction(),
+                                                state.id,
+                                                skipped,
+                                                form,
+                                                state.source.shares(skipped, permit, form)))),
+                        shared -> {
+                            given.shared = shared;
+                            review.accept(state);
+                        }));
     }
 
     private Optional<Job<?>> confirm(ChunkState state, int opener) {
-        Optional<Permit> permit = inbox.peek(opener, state.id, Propose.class)
-                .flatMap(propose -> parts.gate().permit(propose.form()));
+        Optional<Permit> permit =
+                proposal(opener, state.id).flatMap(propose -> parts.gate().permit(propose.form()));
         if (permit.isEmpty() || state.isCombined()) {
             return Optional.empty();
         }
@@ -97,8 +125,8 @@ final class Sharer {
     }
 
     private Optional<Offer> confirm(ChunkState state, Propose propose, Permit permit) {
-        Chunk chunk = state.source.checked();
-        Digest claim = propose.claim().digest();
+        Chunk chunk = state.source.checked(propose.skipped());
+        Digest claim = Combination.digest(propose.skipped(), propose.claim());
         Self self = parts.self();
         return permit.confirm(chunk, propose.claim()).map(made -> {
             Digest statement = Testimony.statement(
@@ -106,7 +134,7 @@ final class Sharer {
                     self.shard(),
                     state.id,
                     claim,
-                    chunk.bodies().openable(),
+                    chunk.openable(),
                     made.fold().sums());
             Confirm confirm = new Confirm(
                     parts.auction(),

@@ -18,10 +18,11 @@ import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.KeyCheck;
 import gavel.crypto.tdh2.Unblinding;
 import gavel.protocol.opening.Bodies;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.Places;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,14 +42,18 @@ final class Unblinder {
 
     private record Preparation(ChunkId chunk) {}
 
-    private record Unblinded(Elements keys, Cents cents, Signature endorsement) {}
+    /** Made for the heads that the chunk had then. */
+    private record Ready(Places needless, Unblinding unblinding) {}
+
+    private record Unblinded(Elements keys, OpenedHeads heads, Signature endorsement) {}
 
     private final Parts parts;
     private final Self self;
     private final Witnesses witnesses;
+    private final boolean wanted;
     private final AmountsVerifier verifier;
     private final Consumer<ChunkState> onProgress;
-    private final Map<ChunkId, Unblinding> prepared = new HashMap<>();
+    private final Map<ChunkId, Ready> prepared = new HashMap<>();
 
     /** Kept so that asking again makes no job, and cannot keep the workers from taking over. */
     private final Map<ChunkId, Signature> endorsed = new HashMap<>();
@@ -56,7 +61,9 @@ final class Unblinder {
     private long able;
     private int mostPrepared;
 
-    Unblinder(Parts parts, Witnesses witnesses, Consumer<ChunkState> onProgress) {
+    /** @param wanted false if nobody needs the amounts */
+    Unblinder(Parts parts, Witnesses witnesses, boolean wanted, Consumer<ChunkState> onProgress) {
+        this.wanted = wanted;
         this.parts = parts;
         this.self = parts.self();
         this.witnesses = witnesses;
@@ -89,7 +96,7 @@ final class Unblinder {
         for (ChunkState state : states) {
             if (!state.isLocked()) {
                 prepared.remove(state.id);
-            } else if (parts.blinds().open().isEmpty()) {
+            } else if (!mayOpen()) {
                 parts.jobs().addOptional(new Preparation(state.id), () -> prepare(state));
             } else if (parts.turns().place(state) == 0) {
                 parts.jobs().add(Step.UNBLIND, self.validator(), state.id, () -> unblind(state));
@@ -102,7 +109,7 @@ final class Unblinder {
      * out a backlog to help the one validator before this one: that is how faster machines come to do more.
      */
     void takeOver() {
-        if (parts.blinds().open().isEmpty() || parts.jobs().busy()) {
+        if (!mayOpen() || parts.jobs().busy()) {
             return;
         }
         Turns turns = parts.turns();
@@ -115,6 +122,9 @@ final class Unblinder {
 
     /** Looks at a sender's keys or amounts for a chunk that has a combination here. */
     void review(ChunkState state, int sender) {
+        if (!mayOpen()) {
+            return;
+        }
         if (!state.isLocked()) {
             parts.inbox().take(sender, state.id, Unsealed.class);
         } else if (parts.inbox().peek(sender, state.id, Unsealed.class).isPresent()) {
@@ -128,18 +138,34 @@ final class Unblinder {
         }
     }
 
+    /** Witnesses sign exactly the final heads, so that all sign the same whichever combination each holds. */
+    private boolean mayOpen() {
+        return wanted && parts.finder().isFinal() && parts.blinds().open().isPresent();
+    }
+
+    private Optional<Unblinding> ready(ChunkState state) {
+        return Optional.ofNullable(prepared.get(state.id))
+                .filter(ready -> ready.needless().equals(parts.heads().needless(state.id)))
+                .map(Ready::unblinding);
+    }
+
     private Optional<Job<?>> prepare(ChunkState state) {
         if (!(state.stage() instanceof Locked locked)
                 || (state.ahead & able) != 0
-                || prepared.size() >= mostPrepared
-                || prepared.containsKey(state.id)
+                || (prepared.size() >= mostPrepared && !prepared.containsKey(state.id))
+                || ready(state).isPresent()
                 || parts.blinds().open().isPresent()) {
             return Optional.empty();
         }
+        Places needless = parts.heads().needless(state.id);
         return Jobs.job(
-                () -> new Unblinding(state.source.bodies(locked.openable()).u(), blinded(locked)), made -> {
+                () -> {
+                    Bodies bodies = state.source.bodies(locked, needless);
+                    return new Unblinding(bodies.u(), bodies.blinded());
+                },
+                made -> {
                     if (state.stage().equals(locked)) {
-                        prepared.put(state.id, made);
+                        prepared.put(state.id, new Ready(needless, made));
                     }
                 });
     }
@@ -149,18 +175,19 @@ final class Unblinder {
             return Optional.empty();
         }
         OpenBlinds blinds = parts.blinds().open().orElseThrow();
-        Optional<Unblinding> ready = Optional.ofNullable(prepared.get(state.id));
+        Places needless = parts.heads().needless(state.id);
+        Optional<Unblinding> ready = ready(state);
         boolean sends = parts.turns().place(state) <= LAST_PLACE_TO_SEND;
         parts.turns().take(state);
         return state.advancingJob(
                 () -> {
-                    Bodies bodies = state.source.bodies(locked.openable());
+                    Bodies bodies = state.source.bodies(locked, needless);
                     Scalar blind = blind(locked, blinds);
                     return unblinded(
                             state,
                             bodies,
                             ready.map(unblinding -> unblinding.keys(blind))
-                                    .orElseGet(() -> Unblinding.keys(bodies.u(), blinded(locked), blind)));
+                                    .orElseGet(() -> Unblinding.keys(bodies.u(), bodies.blinded(), blind)));
                 },
                 done -> {
                     if (sends
@@ -168,10 +195,10 @@ final class Unblinder {
                             && self.active()
                             && !parts.turns().settled()) {
                         witnesses.call(
-                                state, locked.combination().members(), done.keys(), done.cents(), done.endorsement());
+                                state, locked.combination().members(), done.keys(), done.heads(), done.endorsement());
                     }
                     endorsed.put(state.id, done.endorsement());
-                    parts.chunks().move(state, new Open(done.cents().amounts()));
+                    parts.chunks().move(state, new Open(done.heads()));
                     onProgress.accept(state);
                 });
     }
@@ -186,9 +213,9 @@ final class Unblinder {
                 .filter(_ -> !parts.peers().isLiar(sender))
                 .flatMap(keys -> switch (state.stage()) {
                     case Locked locked -> check(state, sender, locked, keys.keys());
-                    case Open(long[] cents) ->
+                    case Open(OpenedHeads heads) ->
                         Jobs.job(
-                                () -> witnesses.endorse(state.id, Cents.of(cents)),
+                                () -> witnesses.endorse(state.id, heads),
                                 endorsement -> answer(state, sender, endorsement));
                     case Uncombined _ -> Optional.empty();
                 });
@@ -196,13 +223,15 @@ final class Unblinder {
 
     private Optional<Job<?>> check(ChunkState state, int sender, Locked locked, Elements keys) {
         OpenBlinds blinds = parts.blinds().open().orElseThrow();
+        Places needless = parts.heads().needless(state.id);
         return state.advancingJob(
                 () -> {
-                    Bodies bodies = state.source.bodies(locked.openable());
+                    Bodies bodies = state.source.bodies(locked, needless);
                     KeyCheck check = locked.prepared()
+                            .filter(_ -> bodies.areAllCombined())
                             .map(Prepared::check)
                             .orElseGet(() -> new KeyCheck(
-                                    bodies.u(), blinded(locked), self.host().random()));
+                                    bodies.u(), bodies.blinded(), self.host().random()));
                     return check.passes(keys, blind(locked, blinds))
                             ? Optional.of(unblinded(state, bodies, keys))
                             : Optional.<Unblinded>empty();
@@ -211,7 +240,7 @@ final class Unblinder {
                     right.ifPresentOrElse(
                             done -> {
                                 answer(state, sender, done.endorsement());
-                                parts.chunks().move(state, new Open(done.cents().amounts()));
+                                parts.chunks().move(state, new Open(done.heads()));
                             },
                             () -> parts.peers().caught(sender));
                     onProgress.accept(state);
@@ -219,17 +248,13 @@ final class Unblinder {
     }
 
     private Unblinded unblinded(ChunkState state, Bodies bodies, Elements keys) {
-        Cents cents = Cents.of(bodies.amounts(keys));
-        return new Unblinded(keys, cents, witnesses.endorse(state.id, cents));
+        OpenedHeads heads = bodies.open(keys);
+        return new Unblinded(keys, heads, witnesses.endorse(state.id, heads));
     }
 
     private void answer(ChunkState state, int asker, Signature endorsement) {
         endorsed.put(state.id, endorsement);
         self.send(asker, new Witnessed(parts.auction(), state.id, endorsement));
-    }
-
-    private static Elements blinded(Locked locked) {
-        return locked.combination().claim().elements();
     }
 
     private Scalar blind(Locked locked, OpenBlinds blinds) {

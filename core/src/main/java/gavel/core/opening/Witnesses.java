@@ -10,9 +10,9 @@ import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Elements;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Endorsement;
+import gavel.protocol.opening.OpenedHeads;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ final class Witnesses {
     /** The signatures being gathered for keys that were computed here. Each long has a bit for each validator. */
     private final class Hearing {
         final Keys keys;
-        final Cents cents;
+        final OpenedHeads heads;
         final List<Integer> order;
         /** The combination's members have prepared the check, and anyone else does three times the work. */
         final long members;
@@ -47,9 +47,9 @@ final class Witnesses {
         long awaited;
         long overdue;
 
-        Hearing(ChunkState state, List<Integer> members, Keys keys, Cents cents) {
+        Hearing(ChunkState state, List<Integer> members, Keys keys, OpenedHeads heads) {
             this.keys = keys;
-            this.cents = cents;
+            this.heads = heads;
             this.order = state.order;
             this.members = members.stream().mapToLong(member -> 1L << member).sum();
         }
@@ -70,13 +70,13 @@ final class Witnesses {
     }
 
     /** This validator's signature on amounts that it knows to be right. Any thread may call it. */
-    Signature endorse(ChunkId chunk, Cents cents) {
-        return self.identity().sign(statement(chunk, cents));
+    Signature endorse(ChunkId chunk, OpenedHeads heads) {
+        return self.identity().sign(statement(chunk, heads));
     }
 
     /** Has keys that were computed here checked, and then sends their amounts to everyone. */
-    void call(ChunkState state, List<Integer> members, Elements keys, Cents cents, Signature own) {
-        Hearing hearing = new Hearing(state, members, new Keys(parts.auction(), state.id, keys), cents);
+    void call(ChunkState state, List<Integer> members, Elements keys, OpenedHeads heads, Signature own) {
+        Hearing hearing = new Hearing(state, members, new Keys(parts.auction(), state.id, keys), heads);
         hearings.put(state.id, hearing);
         unfinished.put(state.id, hearing);
         onWitnessed(self.validator(), new Witnessed(parts.auction(), state.id, own));
@@ -167,7 +167,7 @@ final class Witnesses {
         List<Endorsement> endorsements =
                 List.copyOf(hearing.endorsements.subList(0, self.cluster().overlap()));
         return Jobs.job(
-                () -> Endorsement.forged(self.cluster(), statement(chunk, hearing.cents), endorsements), liars -> {
+                () -> Endorsement.forged(self.cluster(), statement(chunk, hearing.heads), endorsements), liars -> {
                     liars.forEach(parts.peers()::caught);
                     hearing.endorsements.removeIf(endorsement -> liars.contains(endorsement.validator()));
                     if (liars.isEmpty()) {
@@ -184,10 +184,10 @@ final class Witnesses {
         List<Peer> rest = self.shardPeers().stream()
                 .filter(peer -> (hearing.signed & 1L << peer.validator()) == 0)
                 .toList();
-        self.host().send(rest, new Unsealed(parts.auction(), hearing.keys.chunk(), hearing.cents, endorsements));
+        self.host().send(rest, new Unsealed(parts.auction(), hearing.keys.chunk(), hearing.heads, endorsements));
     }
 
-    private Digest statement(ChunkId chunk, Cents cents) {
-        return cents.statement(parts.auction(), self.shard(), chunk);
+    private Digest statement(ChunkId chunk, OpenedHeads heads) {
+        return heads.statement(parts.auction(), self.shard(), chunk);
     }
 }

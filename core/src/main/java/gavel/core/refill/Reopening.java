@@ -41,7 +41,7 @@ final class Reopening {
                     lanes.firm(),
                     _ -> {},
                     advancing::request,
-                    ownerAfter(lastOwner).isEmpty());
+                    ownerAfter(lastOwner).isEmpty() ? Opening.Purpose.LAST_EVIDENCE : Opening.Purpose.SOME_EVIDENCE);
             opening.prepareAtMost(0);
             lanes.cut(new Cut(cut.points().stream()
                     .filter(point -> loads(point.lane().owner()))
@@ -49,7 +49,7 @@ final class Reopening {
         }
 
         boolean mustBeSplit() {
-            return opening.opened().isEmpty() && firstOwner < lastOwner && (!room.isFree() || isExhausted());
+            return !opening.isFinished() && firstOwner < lastOwner && (!room.isFree() || isExhausted());
         }
 
         void tick() {
@@ -64,7 +64,7 @@ final class Reopening {
 
         void advance() {
             opening.advance();
-            if (opening.opened().isPresent()) {
+            if (opening.isFinished()) {
                 ownerAfter(lastOwner)
                         .ifPresentOrElse(
                                 Reopening.this::goOnWith, () -> self.store().afterSync(onOpened));

@@ -79,7 +79,7 @@ class BlindsTest {
         all.assertOpensWithin(ofSeconds(1), 3, 4, 5, 6, 7);
         assertThat(all.sent(Proved.class)).anyMatch(sent -> ((Proved) sent.message()).form() == Form.PLAIN);
         assertThat(all.sent(Shared.class)).allMatch(sent -> ((Shared) sent.message()).form() == Form.BLINDED);
-        DAY.assertRight(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, all.evidence(3)));
+        DAY.assertRight(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, _ -> false, DAY.reserves, all.evidence(3)));
     }
 
     @Test
@@ -156,7 +156,10 @@ class BlindsTest {
     void wrongSharesAreFoundOutWhileMakingUpForAWrongBlind() {
         all.tamperLog = (from, command) -> from == 1 ? spoil(command) : command;
         all.tamper = sent -> sent.from() == 2 && all.auction.unlock().isPresent() && sent.message() instanceof Shared s
-                ? new Sent(2, sent.to(), new Shared(s.auction(), s.chunk(), s.form(), Forgeries.wrong(s.shares())))
+                ? new Sent(
+                        2,
+                        sent.to(),
+                        new Shared(s.auction(), s.chunk(), s.skipped(), s.form(), Forgeries.wrong(s.shares())))
                 : sent;
         all.close();
         all.assertOpensWithin(ofSeconds(2), 3, 4, 5, 6, 7);
@@ -206,9 +209,10 @@ class BlindsTest {
         assertThat(IntStream.rangeClosed(1, DAY.cluster.size())).allMatch(blinds::has);
         List<OpenedChunk> evidence = run.sent(Proved.class).stream()
                 .map(sent -> (Proved) sent.message())
-                .map(p ->
-                        OpenedChunk.of(new Combination(p.chunk(), p.form(), claims.get(p.claim()), p.proofs()), blinds))
+                .map(p -> OpenedChunk.of(
+                        new Combination(p.chunk(), Optional.empty(), p.form(), claims.get(p.claim()), p.proofs()),
+                        blinds))
                 .toList();
-        return Optional.of(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, evidence));
+        return Optional.of(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, _ -> false, DAY.reserves, evidence));
     }
 }

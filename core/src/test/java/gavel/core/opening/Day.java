@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 /** A cluster, and one auction's lanes with the amounts that they must open to. */
 final class Day {
     static final Duration CLOSE = Duration.ofSeconds(10);
+    static final String ACCOUNT = "anna";
     static final LaneId BUSY = new LaneId(1, 1);
     static final LaneId FLAWED = new LaneId(2, 1);
 
@@ -43,7 +44,7 @@ final class Day {
     private final Duration stamp;
     private final List<Done> ceremony;
     private final Map<LaneId, long[]> amounts = new TreeMap<>();
-    private final Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+    final Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
 
     final SigningKey exchange = SigningKey.generate(random);
     final List<SigningKey> identities;

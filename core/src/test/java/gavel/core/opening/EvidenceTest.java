@@ -39,7 +39,8 @@ class EvidenceTest {
         blinds.refresh();
         IntFunction<Element> keys = blinds.shareKeys(Form.BLINDED);
         Combination right = whole.combination();
-        var elsewhere = new Combination(right.chunk().next(), right.form(), right.claim(), right.proofs());
+        var elsewhere =
+                new Combination(right.chunk().next(), right.skipped(), right.form(), right.claim(), right.proofs());
 
         assertThat(real.proves(DAY.cluster, DAY.id, 0, right, keys)).isTrue();
         assertThat(moved.proves(DAY.cluster, DAY.id, 0, right, keys)).isFalse();
@@ -59,7 +60,8 @@ class EvidenceTest {
         evidence.set(
                 0,
                 new OpenedChunk(
-                        new Combination(first.chunk(), first.form(), wrong(first.claim()), first.proofs()),
+                        new Combination(
+                                first.chunk(), first.skipped(), first.form(), wrong(first.claim()), first.proofs()),
                         evidence.getFirst().blinds()));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> audit(evidence))
@@ -71,6 +73,6 @@ class EvidenceTest {
     }
 
     private static Opened audit(List<OpenedChunk> evidence) {
-        return Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, evidence);
+        return Opened.verify(DAY.cluster, DAY.id, DAY.lanes, _ -> false, DAY.reserves, evidence);
     }
 }

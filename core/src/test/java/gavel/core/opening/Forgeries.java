@@ -3,7 +3,10 @@ package gavel.core.opening;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
+import gavel.protocol.bid.Content;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.OpenedHeads;
+import java.util.Collections;
 
 /** Values of the right shape that no honest validator would send. */
 final class Forgeries {
@@ -19,10 +22,14 @@ final class Forgeries {
     }
 
     static Combination wrong(Combination right) {
-        return new Combination(right.chunk(), right.form(), wrong(right.claim()), right.proofs());
+        return new Combination(right.chunk(), right.skipped(), right.form(), wrong(right.claim()), right.proofs());
     }
 
     static Claim wrong(Claim claim) {
         return new Claim(claim.key(), wrong(claim.elements()));
+    }
+
+    static OpenedHeads wrong(OpenedHeads heads) {
+        return OpenedHeads.of(Collections.nCopies(heads.contents().size(), new Content(0, 0)));
     }
 }

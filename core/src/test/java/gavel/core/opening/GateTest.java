@@ -60,8 +60,9 @@ class GateTest {
         all.agenda.runFor(ofSeconds(1));
         Propose seen = (Propose) all.sent(Propose.class).getFirst().message();
         for (Openings.Member member : all.living()) {
-            member.opening.onMessage(new Peer(1, 0), new Ask(DAY.id, seen.chunk(), Form.PLAIN));
-            member.opening.onMessage(new Peer(1, 0), new Propose(DAY.id, seen.chunk(), Form.PLAIN, seen.claim()));
+            member.opening.onMessage(new Peer(1, 0), new Ask(DAY.id, seen.chunk(), seen.skipped(), Form.PLAIN));
+            member.opening.onMessage(
+                    new Peer(1, 0), new Propose(DAY.id, seen.chunk(), seen.skipped(), Form.PLAIN, seen.claim()));
             member.opening.onMessage(new Peer(1, 0), new WantRelease(DAY.id));
         }
         all.assertSealedAfter(ofSeconds(20));

@@ -23,9 +23,10 @@ import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.ShareProof;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -57,14 +58,14 @@ class LiarsTest {
     @Test
     void wrongSharesAreFoundOut() {
         lie(message -> message instanceof Shared s
-                ? new Shared(s.auction(), s.chunk(), s.form(), wrong(s.shares()))
+                ? new Shared(s.auction(), s.chunk(), s.skipped(), s.form(), wrong(s.shares()))
                 : message);
     }
 
     @Test
     void sharesThatAreNoPointsAreFoundOut() {
         lie(message -> message instanceof Shared s
-                ? new Shared(s.auction(), s.chunk(), s.form(), new Elements(new byte[32 * 99]))
+                ? new Shared(s.auction(), s.chunk(), s.skipped(), s.form(), new Elements(new byte[32 * 99]))
                 : message);
     }
 
@@ -83,7 +84,7 @@ class LiarsTest {
     @Test
     void aWrongCombinationIsNeverAccepted() {
         lie(message -> switch (message) {
-            case Proved p -> p.with(wrong(proposed(p)));
+            case Proved p -> p.with(Places.NONE, wrong(proposed(p)));
             case Whole w -> new Whole(w.auction(), wrong(w.combination()), w.testimony());
             default -> message;
         });
@@ -138,7 +139,7 @@ class LiarsTest {
     void amountsThatOnlyLiarsSignedAreNeverAccepted(int signatures) {
         lie(message -> {
             if (message instanceof Unsealed u) {
-                Cents zeros = Cents.of(new long[u.cents().amounts().length]);
+                OpenedHeads zeros = Forgeries.wrong(u.heads());
                 return new Unsealed(
                         u.auction(), u.chunk(), zeros, byLiars(zeros.statement(u.auction(), 0, u.chunk()), signatures));
             }
@@ -153,7 +154,7 @@ class LiarsTest {
     void amountsAreRightEvenWithOneLiarTooMany() {
         lie(message -> {
             if (message instanceof Unsealed u) {
-                Cents zeros = Cents.of(new long[u.cents().amounts().length]);
+                OpenedHeads zeros = Forgeries.wrong(u.heads());
                 Digest statement = zeros.statement(u.auction(), 0, u.chunk());
                 List<Endorsement> three = IntStream.of(2, 3, 4)
                         .mapToObj(liar -> new Endorsement(
@@ -168,8 +169,7 @@ class LiarsTest {
     @Test
     void witnessesSignaturesDoNotCoverOtherAmounts() {
         lie(message -> message instanceof Unsealed u
-                ? new Unsealed(
-                        u.auction(), u.chunk(), Cents.of(new long[u.cents().amounts().length]), u.witnesses())
+                ? new Unsealed(u.auction(), u.chunk(), Forgeries.wrong(u.heads()), u.witnesses())
                 : message);
     }
 

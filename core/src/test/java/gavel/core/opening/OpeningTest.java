@@ -16,9 +16,15 @@ import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.Openings.Sent;
 import gavel.crypto.tdh2.Elements;
+import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.opening.Chunk;
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.Places;
+import gavel.protocol.opening.Run;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -159,7 +165,7 @@ class OpeningTest {
         assertThat(all.traffic).hasSize(sent);
         all.logCut();
         all.assertOpensWithin(ofMillis(400));
-        DAY.assertRight(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, DAY.reserves, all.evidence(1)));
+        DAY.assertRight(Opened.verify(DAY.cluster, DAY.id, DAY.lanes, _ -> false, DAY.reserves, all.evidence(1)));
     }
 
     @Test
@@ -177,17 +183,21 @@ class OpeningTest {
     }
 
     @Test
-    void aChunkCheckedInTwoPiecesIsTheChunkCheckedWholeWhereverItIsSplit() {
-        var batches = DAY.lanes.get(Day.FLAWED);
-        Chunk whole = Chunk.ofBids(DAY.cluster, DAY.id, 0, 6, batches);
-        Elements shares = DAY.share(1).shares(whole.ciphertexts());
-        for (int split = 0; split <= 6; split++) {
-            Chunk joined = Chunk.ofBids(DAY.cluster, DAY.id, 0, split, batches)
-                    .followedBy(Chunk.ofBids(DAY.cluster, DAY.id, split, 6, batches));
-            assertThat(joined.bodies().openable()).isEqualTo(whole.bodies().openable());
-            assertThat(joined.ciphertexts().valid())
-                    .isEqualTo(whole.ciphertexts().valid());
-            assertThat(DAY.share(1).shares(joined.ciphertexts())).isEqualTo(shares);
+    void aChunkCheckedInTwoPiecesIsTheChunkCheckedWholeHoweverItIsSplit() {
+        ThresholdKey key = DAY.cluster.key();
+        Run run = Run.ofBids(DAY.id, ChunkId.first(Optional.of(Day.FLAWED)), DAY.lanes.get(Day.FLAWED), 6);
+        Chunk whole = run.check(key, Places.NONE.rest(6));
+        Gate.Permit permit = Gate.afterOpening(all.member(1).self, DAY.share(1), DAY.id, new Tables.Finished(0))
+                .orElseThrow();
+        for (long bits = 0; bits < 1 << 6; bits++) {
+            Places skipped = Places.of(BitSet.valueOf(new long[] {bits}));
+            Workings workings = new Workings(key);
+            Elements piece = workings.shares(run, skipped, permit, Form.PLAIN);
+            assertThat(workings.checked(run, Places.NONE).openable()).isEqualTo(whole.openable());
+            assertThat(workings.shares(run, Places.NONE, permit, Form.PLAIN)).isEqualTo(permit.shares(whole));
+            assertThat(workings.shares(run, skipped, permit, Form.PLAIN))
+                    .isEqualTo(piece)
+                    .isEqualTo(permit.shares(run.check(key, skipped.rest(6))));
         }
     }
 

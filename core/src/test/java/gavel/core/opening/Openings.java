@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -131,6 +132,8 @@ final class Openings {
         this.day = day;
         this.random = new Random(seed);
         ledger = new Ledger(day.cluster);
+        order(new Instruction.Enrol(
+                List.of(new Instruction.Enrolment(Day.ACCOUNT, day.bidder.key().verifyingKey(), Optional.empty()))));
         order(new Instruction.ListAuction(day.listing, day.reserves));
         auction = ledger.auction(day.id).orElseThrow();
         IntStream.rangeClosed(1, day.cluster.size()).forEach(number -> {

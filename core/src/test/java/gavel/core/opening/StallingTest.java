@@ -14,6 +14,7 @@ import gavel.core.opening.Openings.Sent;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Places;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -142,7 +143,7 @@ class StallingTest {
     }
 
     private void feignToOpen(int liar, ChunkId chunk) {
-        IntStream.of(HONEST).forEach(to -> deliver(liar, to, new Ask(DAY.id, chunk, Form.BLINDED)));
+        IntStream.of(HONEST).forEach(to -> deliver(liar, to, new Ask(DAY.id, chunk, Places.NONE, Form.BLINDED)));
     }
 
     private void inTurn(int turnMs, Consumer<Integer> act) {

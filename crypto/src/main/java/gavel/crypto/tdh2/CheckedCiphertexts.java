@@ -7,6 +7,7 @@ import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link Tdh2#check} found, and the only thing that a share can be made of. Shares and keys are given for the
@@ -21,7 +22,7 @@ public final class CheckedCiphertexts {
     /** Weak, because a decoded point takes five times the memory. The share usually follows before any collection. */
     private volatile WeakReference<Points> decoded;
 
-    CheckedCiphertexts(ThresholdKey key, int count, BitSet valid, Elements u, Points points) {
+    CheckedCiphertexts(ThresholdKey key, int count, BitSet valid, Elements u, @Nullable Points points) {
         this.key = key;
         this.count = count;
         this.valid = valid;
@@ -42,6 +43,15 @@ public final class CheckedCiphertexts {
                 both,
                 u.followedBy(more.u),
                 Group.standard().concat(List.of(points(), more.points())));
+    }
+
+    /** Some of the valid ones, by their numbers among those. */
+    public CheckedCiphertexts select(int[] ranks) {
+        BitSet all = new BitSet();
+        all.set(0, ranks.length);
+        Points points = decoded.get();
+        return new CheckedCiphertexts(
+                key, ranks.length, all, u.select(ranks), points == null ? null : points.select(ranks));
     }
 
     public ThresholdKey key() {

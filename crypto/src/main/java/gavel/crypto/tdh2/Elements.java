@@ -41,6 +41,14 @@ public record Elements(byte[] packed) {
         return new Elements(both);
     }
 
+    public Elements select(int[] indexes) {
+        byte[] chosen = new byte[indexes.length * Element.SIZE];
+        for (int i = 0; i < indexes.length; i++) {
+            System.arraycopy(packed, indexes[i] * Element.SIZE, chosen, i * Element.SIZE, Element.SIZE);
+        }
+        return new Elements(chosen);
+    }
+
     public Digest digest() {
         return DIGEST.hashRaw(packed, 0, packed.length);
     }

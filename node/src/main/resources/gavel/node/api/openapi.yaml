@@ -850,6 +850,7 @@ components:
       required: [chunk, form, claim, proofs]
       properties:
         chunk: {$ref: "#/components/schemas/ChunkId"}
+        skipped: {$ref: "#/components/schemas/Places"}
         form: {$ref: "#/components/schemas/Form"}
         claim: {$ref: "#/components/schemas/Claim"}
         proofs: {type: array, items: {$ref: "#/components/schemas/ShareProof"}}
@@ -1427,6 +1428,11 @@ components:
         ordered: {$ref: "#/components/schemas/Money"}
         place: {type: integer}
         paid: {$ref: "#/components/schemas/Money"}
+    Places:
+      type: object
+      required: [bits]
+      properties:
+        bits: {type: string, contentEncoding: base16}
     Problem.Body:
       type: object
       required: [type, title, status, detail]

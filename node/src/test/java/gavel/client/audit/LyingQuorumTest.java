@@ -39,7 +39,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quorum that signs what the rules do not give, and what an audit sees of barred bids. */
 class LyingQuorumTest extends OnExportedDays {
@@ -160,9 +159,6 @@ class LyingQuorumTest extends OnExportedDays {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a chunk's proofs were made before the bar, and can be checked only with every entry's share",
-            withExceptions = AssertionError.class)
     void theEvidenceOpensNoBarredBid() {
         Rank rank = rows(0, Status.REVOKED).getFirst().rank();
         List<CheckedBatch> batches = cut().stream()
@@ -170,6 +166,12 @@ class LyingQuorumTest extends OnExportedDays {
                 .toList();
         int place = batches.get(rank.batch() - 1).batch().header().first() + rank.index();
         assertThat(open(rank.lane(), batches)[place]).isEqualTo(Amounts.UNOPENABLE);
+        assertThat(export.read(Export.keys(0, rank.lane())))
+                .filteredOn(chunk ->
+                        chunk.id().start() <= place && place < chunk.id().end())
+                .singleElement()
+                .matches(chunk ->
+                        chunk.combination().skips().has(place - chunk.id().start()));
     }
 
     @Test
@@ -183,12 +185,12 @@ class LyingQuorumTest extends OnExportedDays {
                         .takeWhile(block -> block.body().commands().stream().noneMatch(LyingQuorumTest::isRevocation))
                         .toList());
         publishFalsely(before.replay(days.cluster).auction(days.auction).orElseThrow(), cut(), _ -> {});
-        assertChanged(stolen, "amount 9.99 in place of none, status lost in place of revoked");
+        assertChanged(stolen, "status unopenable in place of revoked");
     }
 
     @Test
     void aQuorumThatBarsAnAccountWithNoOrderIsCaught() {
-        Digest barred = rows(0, Status.SUSPENDED).getFirst().slot();
+
         days.logFalsely(
                 export,
                 command -> command instanceof Order order && order.instruction() instanceof Instruction.Suspend suspend
@@ -198,7 +200,8 @@ class LyingQuorumTest extends OnExportedDays {
                                 order.issuedNs(),
                                 new Instruction.Suspend(suspend.account(), false))
                         : command);
-        assertChanged(barred, "status suspended in place of lost");
+        assertThat(audit().findings())
+                .anyMatch(found -> found.kind() == Kind.SHARES && found.detail().contains("leaves a bid sealed"));
     }
 
     @Test
@@ -259,7 +262,12 @@ class LyingQuorumTest extends OnExportedDays {
     /** The amounts of one of shard 0's lanes, from the validators' evidence. */
     private long[] open(LaneId id, List<CheckedBatch> batches) {
         return Opened.verify(
-                        days.cluster, days.auction, Map.of(id, batches), List.of(), export.read(Export.keys(0, id)))
+                        days.cluster,
+                        days.auction,
+                        Map.of(id, batches),
+                        day.auction().bidders()::isBarred,
+                        List.of(),
+                        export.read(Export.keys(0, id)))
                 .amounts(id);
     }
 

@@ -18,6 +18,10 @@ final class Bars {
         return List.copyOf(all);
     }
 
+    int count() {
+        return all.size();
+    }
+
     List<Bar> of(int account) {
         return byAccount.getOrDefault(account, List.of());
     }

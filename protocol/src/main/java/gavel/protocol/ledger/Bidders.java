@@ -46,6 +46,17 @@ public final class Bidders {
                 : keys(number).status(key);
     }
 
+    /** Whether a revocation or a suspension has reached the auction, so that the key's entries must stay sealed. */
+    public boolean isBarred(VerifyingKey key) {
+
+        return number(key) >= 0 && status(key) != KeyStatus.ADMITTED;
+    }
+
+    /** It grows whenever a key's status may have changed. Only for the ledger's thread. */
+    public int barCount() {
+        return bars.count();
+    }
+
     public AuctionKeys keys(int number) {
         return AuctionKeys.of(account(number).termsIn(auction), bars.of(number), id);
     }

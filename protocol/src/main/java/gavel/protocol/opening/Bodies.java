@@ -2,59 +2,65 @@ package gavel.protocol.opening;
 
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Elements;
-import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Content;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** All of a chunk that it takes to turn keys into amounts. It shows nothing about proofs, so it gets no share. */
+/** All that it takes to turn the keys of a chunk's heads into amounts. It shows nothing about proofs, so it gets no share. */
 public final class Bodies {
-    private final Openable openable;
-    private final Elements u;
-    private final IntFunction<Sealed> sealed;
+    /** For each head, unless it has no valid ciphertext. */
+    private final List<Optional<Envelope>> heads;
 
-    /** {@code sealed} gives what is at each openable position. */
-    public Bodies(Openable openable, IntFunction<Sealed> sealed) {
-        ByteBuffer firsts = ByteBuffer.allocate(openable.count() * Element.SIZE);
-        for (int position : openable.positions()) {
-            firsts.put(sealed.apply(position).ciphertext().u().bytes());
-        }
-        this.openable = openable;
-        this.u = new Elements(firsts.array());
-        this.sealed = sealed;
-    }
+    /** Where the valid heads' elements are in the combination. */
+    private final int[] ranks;
 
-    Bodies followedBy(Bodies more) {
-        int size = openable.size();
-        IntFunction<Sealed> first = sealed;
-        IntFunction<Sealed> second = more.sealed;
-        return new Bodies(
-                openable.followedBy(more.openable), at -> at < size ? first.apply(at) : second.apply(at - size));
-    }
-
-    public Openable openable() {
-        return openable;
-    }
-
-    /** The u of each openable ciphertext. */
-    public Elements u() {
-        return u;
-    }
+    private final Elements combined;
 
     /**
-     * The cents at each position, or {@link Amounts#UNOPENABLE}, and after those the megawatts at each, given the verified
-     * K of each openable ciphertext.
+     * @param openable what a check finds of the positions that the combination covers
+     * @param needless the positions that are no heads, which include all that the combination skips
      */
-    public long[] amounts(Elements keys) {
-        long[] amounts = new long[2 * openable.size()];
-        Arrays.fill(amounts, 0, openable.size(), Amounts.UNOPENABLE);
-        int[] positions = openable.positions();
-        for (int i = 0; i < positions.length; i++) {
-            Content content = sealed.apply(positions[i]).open(keys.get(i));
-            amounts[positions[i]] = content.cents();
-            amounts[openable.size() + positions[i]] = content.megawatts();
+    public Bodies(Run run, Combination combination, Openable openable, Places needless) {
+        int[] covered = combination.skips().rest(run.size());
+        int[] wanted = IntStream.range(0, covered.length)
+                .filter(i -> !needless.has(covered[i]))
+                .toArray();
+        int[] all = openable.ranks();
+        this.heads = Arrays.stream(wanted)
+                .mapToObj(i -> all[i] == Openable.SHUT ? Optional.<Envelope>empty() : run.at(covered[i]))
+                .toList();
+        this.ranks = openable.ranksOf(wanted);
+        this.combined = combination.claim().elements();
+    }
+
+    /** Whether every element of the combination is a head's. */
+    public boolean areAllCombined() {
+        return ranks.length == combined.size();
+    }
+
+    /** The u of each valid head. */
+    public Elements u() {
+        ByteBuffer all = ByteBuffer.allocate(ranks.length * Element.SIZE);
+        heads.forEach(head ->
+                head.ifPresent(envelope -> all.put(envelope.ciphertext().u().bytes())));
+        return new Elements(all.array());
+    }
+
+    /** The W of each valid head. */
+    public Elements blinded() {
+        return combined.select(ranks);
+    }
+
+    /** @param keys the verified K of each valid head */
+    public OpenedHeads open(Elements keys) {
+        OpenedHeads.Builder opened = new OpenedHeads.Builder(heads.size());
+        int next = 0;
+        for (Optional<Envelope> head : heads) {
+            opened.add(head.isPresent() ? head.get().open(keys.get(next++)) : Content.NONE);
         }
-        return amounts;
+        return opened.build();
     }
 }

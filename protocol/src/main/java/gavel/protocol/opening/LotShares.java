@@ -1,18 +1,19 @@
 package gavel.protocol.opening;
 
 import gavel.crypto.group.Points;
-import gavel.crypto.sign.SignatureBatch;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ProvedShares;
 import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.Cluster;
+import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One validator's ordinary shares of some of a lot's ciphertexts, with their proof. It does not show that these are
@@ -31,17 +32,16 @@ public record LotShares(Sealed sealed, ProvedShares shares) {
 
         /** The entries in order, and then the reserve. */
         public Chunk check(Cluster cluster) {
-            SignatureBatch signatures = new SignatureBatch();
-            for (int i = 0; i < entries.count(); i++) {
-                entries.addSignature(signatures, entries.slot(auction, shard, i), i);
-            }
-            BitSet wellSigned = signatures.verify();
-            Chunk.Builder chunk = new Chunk.Builder(auction);
-            for (int i = 0; i < entries.count(); i++) {
-                chunk.entry(entries, i, shard, wellSigned.get(i));
-            }
-            reserve.ifPresent(ciphertext -> chunk.reserve(lot, ciphertext));
-            return chunk.check(cluster);
+            return Chunk.check(cluster.key(), auction, all());
+        }
+
+        private List<Optional<Envelope>> all() {
+            BitSet wellSigned = entries.wellSigned(auction, shard);
+            return Stream.concat(
+                            IntStream.range(0, entries.count())
+                                    .mapToObj(i -> Envelope.bid(auction, shard, entries, i, wellSigned)),
+                            reserve.stream().map(ciphertext -> Envelope.reserve(auction, lot, ciphertext)))
+                    .toList();
         }
     }
 
@@ -59,13 +59,24 @@ public record LotShares(Sealed sealed, ProvedShares shares) {
      * @throws IllegalArgumentException if they are no quorum, or naming a validator whose shares are wrong
      */
     public static long[] open(Cluster cluster, List<LotShares> all) {
+        return contents(cluster, all).stream().mapToLong(Content::cents).toArray();
+    }
+
+    /** As {@link #open}, with the megawatts. */
+    public static List<Content> contents(Cluster cluster, List<LotShares> all) {
         Quorum quorum =
                 new Quorum(cluster.key(), all.stream().map(LotShares::validator).toList());
-        Chunk chunk = all.getFirst().sealed.check(cluster);
+        Sealed sealed = all.getFirst().sealed;
+        List<Optional<Envelope>> envelopes = sealed.all();
+        Chunk chunk = Chunk.check(cluster.key(), sealed.auction, envelopes);
         List<Points> shares = all.stream().map(one -> one.verifiedPoints(chunk)).toList();
-        return Arrays.copyOf(
-                chunk.amounts(Elements.of(quorum.combine(shares))),
-                chunk.bodies().openable().size());
+        Elements keys = Elements.of(quorum.combine(shares));
+        int[] ranks = chunk.openable().ranks();
+        return IntStream.range(0, ranks.length)
+                .mapToObj(i -> ranks[i] == Openable.SHUT
+                        ? Content.NONE
+                        : envelopes.get(i).orElseThrow().open(keys.get(ranks[i])))
+                .toList();
     }
 
     private Points verifiedPoints(Chunk chunk) {

@@ -1,20 +1,21 @@
 package gavel.protocol.opening;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Content;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Every amount in one shard's cut, in cents, or {@link Amounts#UNOPENABLE}. Never change the arrays. */
 public final class Opened {
@@ -39,28 +40,32 @@ public final class Opened {
                 reserves);
     }
 
-    /** Joins the {@link Bodies#amounts amounts} of every chunk. */
-    public static Opened of(SortedMap<ChunkId, long[]> chunks) {
-        Map<Optional<LaneId>, Integer> lengths = new HashMap<>();
-        chunks.forEach((id, amounts) -> lengths.put(id.lane(), id.start() + amounts.length / 2));
+    /** Puts together what every chunk's heads opened to. */
+    public static Opened of(Heads heads, SortedMap<ChunkId, OpenedHeads> chunks) {
         Map<LaneId, long[]> cents = new HashMap<>();
         Map<LaneId, int[]> megawatts = new HashMap<>();
-        long[] reserves = new long[lengths.getOrDefault(Optional.<LaneId>empty(), 0)];
-        chunks.forEach((id, amounts) -> {
-            int size = amounts.length / 2;
-            int length = lengths.getOrDefault(id.lane(), 0);
-            long[] into = id.lane()
-                    .map(lane -> cents.computeIfAbsent(lane, _ -> new long[length]))
-                    .orElse(reserves);
-            System.arraycopy(amounts, 0, into, id.start(), size);
-            id.lane().ifPresent(lane -> {
-                int[] ofLane = megawatts.computeIfAbsent(lane, _ -> new int[length]);
-                for (int i = 0; i < size; i++) {
-                    ofLane[id.start() + i] = (int) amounts[size + i];
-                }
-            });
+        LongStream.Builder reserves = LongStream.builder();
+        chunks.forEach((id, opened) -> {
+            List<Content> contents = opened.contents();
+            if (id.lane().isEmpty()) {
+                contents.forEach(content -> reserves.add(content.cents()));
+                return;
+            }
+            LaneId lane = id.lane().get();
+            int length = heads.length(lane);
+            long[] amounts = cents.computeIfAbsent(
+                    lane,
+                    _ -> LongStream.generate(() -> Amounts.UNOPENABLE)
+                            .limit(length)
+                            .toArray());
+            int[] quantities = megawatts.computeIfAbsent(lane, _ -> new int[length]);
+            int[] positions = heads.needless(id).rest(Math.min(id.end(), length) - id.start());
+            for (int i = 0; i < Math.min(positions.length, contents.size()); i++) {
+                amounts[id.start() + positions[i]] = contents.get(i).cents();
+                quantities[id.start() + positions[i]] = contents.get(i).megawatts();
+            }
         });
-        return new Opened(cents, megawatts, reserves);
+        return new Opened(cents, megawatts, reserves.build().toArray());
     }
 
     /**
@@ -74,29 +79,13 @@ public final class Opened {
             Cluster cluster,
             Digest auction,
             Map<LaneId, List<CheckedBatch>> lanes,
+            Predicate<VerifyingKey> isBarred,
             List<Ciphertext> reserves,
             List<OpenedChunk> evidence) {
-        Map<ChunkId, OpenedChunk> byId =
-                evidence.stream().collect(Collectors.toMap(OpenedChunk::id, Function.identity(), (first, _) -> first));
-        List<ChunkId> ids = ChunkId.covering(Optional.empty(), reserves.size());
-        lanes.forEach((lane, batches) -> ids.addAll(ChunkId.covering(Optional.of(lane), length(batches))));
-        ids.sort(Comparator.naturalOrder());
-        List<Optional<long[]>> amounts = ids.parallelStream()
-                .map(id -> Optional.ofNullable(byId.get(id))
-                        .flatMap(opened -> opened.amounts(id.lane()
-                                .map(lane -> Chunk.ofBids(cluster, auction, id, lanes.getOrDefault(lane, List.of())))
-                                .orElseGet(() -> Chunk.ofReserves(cluster, auction, id, reserves)))))
-                .toList();
-        SortedMap<ChunkId, long[]> opened = new TreeMap<>();
-        for (int i = 0; i < ids.size(); i++) {
-            ChunkId id = ids.get(i);
-            String problem = byId.containsKey(id) ? "is not proved by its shares" : "is missing";
-            opened.put(
-                    id,
-                    amounts.get(i)
-                            .orElseThrow(() -> new IllegalArgumentException("the opening of " + id + " " + problem)));
-        }
-        return of(opened);
+        EvidenceCheck check = new EvidenceCheck(cluster.key(), auction, lanes.values(), isBarred);
+        check.reserves(reserves, evidence);
+        new TreeMap<>(lanes).forEach((lane, batches) -> check.lane(lane, batches, evidence));
+        return check.opened();
     }
 
     /** How many entries a lane has in these batches, which start with number 1. */

@@ -4,10 +4,9 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
-import gavel.crypto.tdh2.CheckedCiphertexts;
-import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Quorum;
 import gavel.crypto.tdh2.ThresholdKey;
+import gavel.crypto.tdh2.Unblinding;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -44,22 +43,21 @@ public record OpenedChunk(Combination combination, List<Scalar> blinds) {
         return new Quorum(key, combination.members()).combineScalars(blinds);
     }
 
-    /** The chunk's amounts, or nothing if this is not its true opening. */
-    public Optional<long[]> amounts(Chunk chunk) {
-        CheckedCiphertexts ciphertexts = chunk.ciphertexts();
-        ThresholdKey key = ciphertexts.key();
+    /** What the chunk's heads open to, or nothing if this is not their true opening. */
+    public Optional<OpenedHeads> open(ThresholdKey key, Run run, Heads heads) {
         List<Integer> members = combination.members();
-        if (!Quorum.isQuorum(key, members)) {
+        if (!Quorum.isQuorum(key, members) || !heads.allow(id(), combination.skips())) {
             return Optional.empty();
         }
         Points shareKeys =
                 Group.standard().decode(members.stream().map(key::shareKey).toList());
         List<Element> blindedKeys =
                 shareKeys.add(Group.standard().generator().multiply(blinds)).elements();
-        return ciphertexts
+        Chunk chunk = run.check(key, combination.skips().rest(run.size()));
+        return chunk.ciphertexts()
                 .fold(combination.claim())
                 .filter(fold -> fold.provesCombination(combination.proofs(), j -> blindedKeys.get(members.indexOf(j))))
-                .flatMap(_ -> combination.claim().elements().decode(ciphertexts.validCount()))
-                .map(blinded -> chunk.amounts(Elements.of(ciphertexts.unblind(blinded, blind(key)))));
+                .map(_ -> new Bodies(run, combination, chunk.openable(), heads.needless(id())))
+                .map(bodies -> bodies.open(Unblinding.keys(bodies.u(), bodies.blinded(), blind(key))));
     }
 }

@@ -30,7 +30,7 @@ public record Testimony(Openable openable, Fold.Sums sums, List<Endorsement> end
     public boolean proves(
             Cluster cluster, Digest auction, int shard, Combination combination, IntFunction<Element> shareKeys) {
         Claim claim = combination.claim();
-        Digest statement = statement(auction, shard, combination.chunk(), claim.digest(), openable, sums);
+        Digest statement = statement(auction, shard, combination.chunk(), combination.digest(), openable, sums);
         return claim.elements().size() == openable.count()
                 && Endorsement.sufficient(
                                 cluster, List.of(new Endorsement.Endorsed(statement, endorsements)), cluster.quorum())

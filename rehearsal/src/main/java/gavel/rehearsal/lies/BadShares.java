@@ -8,10 +8,12 @@ import gavel.crypto.group.Element;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ShareProof;
+import gavel.protocol.bid.Content;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
-import gavel.protocol.opening.Cents;
 import gavel.protocol.opening.Openable;
+import gavel.protocol.opening.OpenedHeads;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -36,7 +38,10 @@ record BadShares(Forger forger) implements Deceit {
             return;
         }
         Object spoilt = Records.rewrite(message, Elements.class, this::spoil);
-        spoilt = Records.rewrite(spoilt, Cents.class, cents -> Cents.of(new long[cents.amounts().length]));
+        spoilt = Records.rewrite(
+                spoilt,
+                OpenedHeads.class,
+                heads -> OpenedHeads.of(Collections.nCopies(heads.contents().size(), new Content(0, 0))));
         spoilt = switch (forger.random().nextInt(5)) {
             case 0, 1 -> Records.rewrite(spoilt, ShareProof.class, BadShares::spoil);
             case 2 -> Records.rewrite(spoilt, Signature.class, _ -> Signature.fromBytes(new byte[Signature.SIZE]));

@@ -3,11 +3,12 @@ package gavel.rehearsal.lies;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
-import gavel.protocol.opening.Cents;
+import gavel.protocol.bid.Content;
 import gavel.protocol.opening.Endorsement;
+import gavel.protocol.opening.OpenedHeads;
 import gavel.protocol.opening.Testimony;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /** Sends a chunk's amounts as soon as it is combined, so that they come before the true ones. Every member signs them. */
@@ -22,11 +23,10 @@ record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
     }
 
     private void announce(OpeningMessage.OfChunk about, Testimony testimony) {
-        long[] amounts = new long[2 * testimony.openable().size()];
-        Arrays.fill(amounts, 1);
-        Cents cents = Cents.of(amounts);
+        OpenedHeads heads =
+                OpenedHeads.of(Collections.nCopies(testimony.openable().size(), new Content(1, 0)));
         List<Endorsement> witnesses = new ArrayList<>(
-                cabal.endorse(cents.statement(about.auction(), forger.peer().shard(), about.chunk())));
+                cabal.endorse(heads.statement(about.auction(), forger.peer().shard(), about.chunk())));
         // They are too few, so it often pads them: with a repeat, or with a signature under another's name.
         if (forger.random().nextBoolean()) {
             Endorsement first = witnesses.getFirst();
@@ -35,6 +35,6 @@ record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
                     : forger.shard().getFirst().validator();
             witnesses.add(new Endorsement(named, first.signature()));
         }
-        forger.broadcast(new OpeningMessage.Unsealed(about.auction(), about.chunk(), cents, witnesses));
+        forger.broadcast(new OpeningMessage.Unsealed(about.auction(), about.chunk(), heads, witnesses));
     }
 }

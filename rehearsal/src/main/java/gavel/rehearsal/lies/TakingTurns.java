@@ -10,6 +10,7 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
+import gavel.protocol.opening.Places;
 import gavel.protocol.opening.ProvedBlind;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -76,6 +77,7 @@ final class TakingTurns implements Deceit {
                 .flatMap(
                         tip -> ChunkId.covering(Optional.of(tip.lane()), lengths.getOrDefault(tip.lane(), 0)).stream());
         Stream.concat(Stream.of(ChunkId.first(Optional.empty())), ofLanes)
-                .forEach(chunk -> forger.broadcast(new OpeningMessage.Ask(sealed.auction(), chunk, Form.BLINDED)));
+                .forEach(chunk ->
+                        forger.broadcast(new OpeningMessage.Ask(sealed.auction(), chunk, Places.NONE, Form.BLINDED)));
     }
 }

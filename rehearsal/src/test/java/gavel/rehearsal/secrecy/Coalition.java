@@ -12,7 +12,7 @@ import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.opening.Blind;
-import gavel.protocol.opening.Sealed;
+import gavel.protocol.opening.Envelope;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +44,7 @@ record Coalition(
     }
 
     /** Each amount that it can open. The zeros in a plaintext tell it which key is right. */
-    List<Money> open(List<Sealed> targets) {
+    List<Money> open(List<Envelope> targets) {
         Map<Integer, List<Scalar>> known =
                 outsiders().parallel().collect(Collectors.toMap(outsider -> outsider, this::openBlinds));
         return targets.stream()

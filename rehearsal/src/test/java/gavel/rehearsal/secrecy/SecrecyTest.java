@@ -18,6 +18,7 @@ import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Revision;
@@ -33,9 +34,10 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.Envelope;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.LotShares;
-import gavel.protocol.opening.Sealed;
+import gavel.protocol.opening.Run;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.rehearsal.cluster.Folders;
@@ -49,6 +51,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -90,7 +93,7 @@ class SecrecyTest {
     private Digest auction;
     private Ciphertext bid;
     private Ciphertext reserve;
-    private List<Sealed> targets;
+    private List<Envelope> targets;
     /** The victim's bid under the accomplice's account, not yet signed. */
     private byte[] copy;
 
@@ -167,7 +170,7 @@ class SecrecyTest {
                                 Money.ZERO))
                         .toList());
         bid = bids.ciphertext(0);
-        targets = List.of(new Sealed.Bid(auction, bids, 0), new Sealed.Reserve(reserve));
+        targets = List.of(new Envelope.Bid(auction, 0, bids, 0), new Envelope.Reserve(auction, 0, reserve));
         copy = bids.only(0).bytes();
         accomplice.key().verifyingKey().write(copy, Entries.KEY_AT);
         Patience.await("both chunks to be combined", () -> proved().count() >= 2);
@@ -209,7 +212,9 @@ class SecrecyTest {
     private void moveToAnAuctionThatClosesSooner() throws Exception {
         Listing sooner = TappedCluster.listing("sooner", UNTIL_THE_CLOSE.dividedBy(2), 2);
         Digest id = sooner.id(cluster);
-        net.list(sooner, List.of(reserve, bid));
+        net.list(
+                sooner,
+                List.of(reserve, new Ciphertext(bid.u(), bid.proof(), Arrays.copyOf(bid.body(), Amounts.SIZE))));
         smuggle(id, new Sealer(cluster, id).sign(copy.clone(), List.of(accomplice)));
         for (int validator = 1; validator <= SIZE; validator++) {
             net.setClockAhead(validator, UNTIL_THE_CLOSE.dividedBy(2));
@@ -269,8 +274,11 @@ class SecrecyTest {
 
     private void askForEverythingThatOpens() throws Exception {
         for (OpeningMessage.Propose propose : proposals().toList()) {
-            net.broadcast(2, new OpeningMessage.Ask(auction, propose.chunk(), Form.PLAIN));
-            net.broadcast(2, new OpeningMessage.Propose(auction, propose.chunk(), Form.PLAIN, propose.claim()));
+            net.broadcast(2, new OpeningMessage.Ask(auction, propose.chunk(), propose.skipped(), Form.PLAIN));
+            net.broadcast(
+                    2,
+                    new OpeningMessage.Propose(
+                            auction, propose.chunk(), propose.skipped(), Form.PLAIN, propose.claim()));
             net.broadcast(2, new OpeningMessage.Want(auction, propose.chunk()));
         }
         net.broadcast(2, new OpeningMessage.WantRelease(auction));
@@ -378,7 +386,7 @@ class SecrecyTest {
     }
 
     private List<Fold> reserveFolds() {
-        Chunk chunk = Chunk.ofReserves(cluster, auction, RESERVES, List.of(reserve));
+        Chunk chunk = Run.ofReserves(auction, RESERVES, List.of(reserve)).check(cluster.key(), new int[] {0});
         return proposals()
                 .filter(propose -> propose.chunk().equals(RESERVES))
                 .map(OpeningMessage.Propose::claim)

@@ -15,6 +15,7 @@ import gavel.protocol.bid.Sealer.Value;
 import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -115,11 +116,17 @@ final class Drafting {
             reserves.add(
                     dice.chance(0.05)
                             ? new Sale.Reserve(
-                                    market.anyEarlierCiphertext().orElseGet(this::anyCiphertext), Amounts.UNOPENABLE)
+                                    asReserve(market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)),
+                                    Amounts.UNOPENABLE)
                             : new Sale.Reserve(
                                     ciphertexts.get(lot), prices.get(lot).cents()));
         }
         return new Sale(sealer.auction(), listing, reserves, List.copyOf(bids));
+    }
+
+    /** A listing takes no body of a bid's length. */
+    private static Ciphertext asReserve(Ciphertext copied) {
+        return new Ciphertext(copied.u(), copied.proof(), Arrays.copyOf(copied.body(), Amounts.SIZE));
     }
 
     /** An earlier auction's entry, byte for byte. */

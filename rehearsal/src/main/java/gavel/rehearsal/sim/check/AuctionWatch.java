@@ -107,6 +107,11 @@ public final class AuctionWatch {
         return copies().stream().map(Copy::bid).toList();
     }
 
+    /** Only once it is closed. */
+    boolean isBarred(Bid bid) {
+        return model().isBarred(bid);
+    }
+
     /** It need not be one that the sale was made with. */
     public void sent(Bid bid) {
         byLeaf.putIfAbsent(bid.leaf(), bid);

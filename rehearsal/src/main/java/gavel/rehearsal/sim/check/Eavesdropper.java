@@ -170,6 +170,8 @@ final class Eavesdropper {
         String what = (maker == KEY ? "the key" : "share " + maker) + " of " + secret.name();
         requireOpen(sender, secret.auction(), maker, what);
         ONLY_THE_CUT_OPENS.require(isOpenable(secret), () -> sender + " sent " + what + ", which must stay sealed");
+        ONLY_THE_CUT_OPENS.require(
+                !barred(secret.auction()).contains(secret.u()), () -> sender + " sent " + what + ", which is barred");
     }
 
     private void onBlinded(Secret secret, int maker) {
@@ -183,11 +185,12 @@ final class Eavesdropper {
     private void onRelease(Machine sender, AuctionWatch auction, int maker) {
         requireClosed(sender, auction, maker, "share " + maker + " of the blinds");
         if (!releasedBy.containsKey(auction)) {
+            Set<Element> barred = barred(auction);
             blindedBy.forEach((secret, makers) -> {
                 if (secret.auction().equals(auction)) {
                     requireNoStrayShare(secret);
                     ALL_OPEN_OR_NONE.require(
-                            !isOpenable(secret) || isQuorumWithLiars(makers),
+                            !isOpenable(secret) || barred.contains(secret.u()) || isQuorumWithLiars(makers),
                             () -> sender + " released the blinds when only " + makers + " had shared " + secret.name());
                 }
             });
@@ -253,6 +256,13 @@ final class Eavesdropper {
                     .forEach(reserve -> all.add(reserve.sealed().u()));
             return all;
         });
+    }
+
+    private static Set<Element> barred(AuctionWatch closed) {
+        return closed.inCut().stream()
+                .filter(bid -> bid.proved() && closed.isBarred(bid))
+                .map(bid -> bid.entry().ciphertext(0).u())
+                .collect(Collectors.toSet());
     }
 
     private static List<Sale.Reserve> soundReserves(Sale sale) {

@@ -1,0 +1,109 @@
+package gavel.core.opening;
+
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.host.Timer;
+import gavel.core.lane.FirmLanes;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.opening.HeadTable;
+import gavel.protocol.opening.Heads;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Files the firm batches in a {@link HeadTable}, one job at a time, and keeps what that last showed. */
+final class HeadFinder {
+    @FunctionalInterface
+    interface Listener {
+        /** @param stricter whether a combination that did {@link Chunks#fits fit} may no longer do so */
+        void onHeads(boolean stricter);
+    }
+
+    private final Self self;
+    private final Auction auction;
+    private final FirmLanes lanes;
+    private final Listener onChange;
+    private final HeadTable table;
+    private final Map<LaneId, Integer> filedBatches = new HashMap<>();
+    private Heads heads = Heads.NONE;
+    private int knownBars;
+    private boolean isFinal;
+    private boolean filing;
+    private boolean pausing;
+    private boolean stopped;
+
+    HeadFinder(Self self, Auction auction, FirmLanes lanes, Listener onChange) {
+        this.self = self;
+        this.auction = auction;
+        this.lanes = lanes;
+        this.onChange = onChange;
+        this.table =
+                new HeadTable(auction.bidders()::isBarred, self.host().random().nextLong());
+        this.knownBars = auction.bidders().barCount();
+    }
+
+    Heads heads() {
+        return heads;
+    }
+
+    /** Whether they are those of the whole cut. No bar reaches an auction after its first cut. */
+    boolean isFinal() {
+        return isFinal;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    void advance() {
+        boolean closed = auction.cut(self.shard()).isPresent()
+                || self.host().wallNs() >= auction.listing().closeNs();
+        if (isFinal || filing || stopped || (pausing && !closed)) {
+            return;
+        }
+        List<CheckedBatch> batches = takeUnfiled();
+        boolean newBars = knownBars != auction.bidders().barCount();
+        boolean last = lanes.complete();
+        if (batches.isEmpty() && !newBars && !last) {
+            return;
+        }
+        knownBars = auction.bidders().barCount();
+        filing = true;
+        self.host().work(closed ? Host.Priority.URGENT : Host.Priority.NORMAL, () -> file(batches, newBars), found -> {
+            filing = false;
+            heads = found;
+            isFinal = last;
+            pause();
+            onChange.onHeads(newBars || last);
+        });
+    }
+
+    private Heads file(List<CheckedBatch> batches, boolean newBars) {
+        if (newBars) {
+            table.reviewBars();
+        }
+        batches.forEach(table::add);
+        return table.heads();
+    }
+
+    private void pause() {
+        pausing = true;
+        self.host().after(Timer.BETWEEN_FILINGS.duration(), () -> {
+            pausing = false;
+            advance();
+        });
+    }
+
+    private List<CheckedBatch> takeUnfiled() {
+        List<CheckedBatch> batches = new ArrayList<>();
+        for (LaneId lane : lanes.lanes()) {
+            List<CheckedBatch> firm = lanes.firm(lane);
+            batches.addAll(firm.subList(filedBatches.getOrDefault(lane, 0), firm.size()));
+            filedBatches.put(lane, firm.size());
+        }
+        return batches;
+    }
+}

@@ -1,0 +1,85 @@
+package gavel.core.opening;
+
+import static gavel.core.opening.Openings.DAY;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.host.Peer;
+import gavel.core.message.OpeningMessage.Whole;
+import gavel.core.opening.Openings.Sent;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.OpenedChunk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The day's only bidder is barred after most of its bids have been combined. */
+class BarredBidsTest {
+    private final Openings all = new Openings(DAY, 1);
+
+    @Test
+    void aSuspendedAccountsBidsAreNeitherOpenedNorInTheEvidence() {
+        combineAhead();
+        all.order(new Instruction.Suspend(Day.ACCOUNT, true));
+        assertOnlyTheReservesOpen();
+    }
+
+    @Test
+    void norAreARevokedKeysAfterEveryoneHasRestartedWithTheOldCombinations() {
+        combineAhead();
+        int[] everyone = IntStream.rangeClosed(1, DAY.cluster.size()).toArray();
+        all.crash(everyone);
+        all.order(new Instruction.Revoke(
+                Day.ACCOUNT, SigningKey.generate(all.random).verifyingKey()));
+        IntStream.of(everyone).forEach(number -> all.member(number).start());
+        assertOnlyTheReservesOpen();
+    }
+
+    @Test
+    void aLiarCannotBringAnOldCombinationBack() {
+        List<Sent> old = combineAhead();
+        all.order(new Instruction.Suspend(Day.ACCOUNT, true));
+        for (int round = 0; round < 20; round++) {
+            all.agenda.runFor(Duration.ofMillis(10));
+            all.living()
+                    .forEach(member -> old.forEach(sent -> member.opening.onMessage(new Peer(2, 0), sent.message())));
+        }
+        assertOnlyTheReservesOpen();
+    }
+
+    private List<Sent> combineAhead() {
+        all.agenda.runFor(Day.CLOSE.minusSeconds(1));
+        List<Sent> combined = all.sent(Whole.class);
+        assertThat(combined)
+                .anyMatch(sent -> ((Whole) sent.message()).chunk().lane().isPresent());
+        return combined;
+    }
+
+    private void assertOnlyTheReservesOpen() {
+        all.close();
+        all.agenda.runFor(ofSeconds(2));
+        for (Openings.Member member : all.living()) {
+            Opened opened = member.opening.opened().orElseThrow();
+            assertThat(opened.amounts(Day.BUSY)).hasSize(75).containsOnly(Amounts.UNOPENABLE);
+            List<OpenedChunk> evidence = all.evidence(member.number);
+            assertThat(evidence.stream()
+                            .mapToInt(chunk ->
+                                    chunk.combination().claim().elements().size())
+                            .sum())
+                    .isEqualTo(DAY.reserves.size());
+            assertThat(Opened.verify(
+                                    DAY.cluster,
+                                    DAY.id,
+                                    DAY.lanes,
+                                    all.auction.bidders()::isBarred,
+                                    DAY.reserves,
+                                    evidence)
+                            .reserves())
+                    .containsExactly(5, 6);
+        }
+    }
+}
