@@ -145,7 +145,7 @@ export const LotResult = record({
   withdrawn: added(bool),
   reserve: optional(money),
   rows: int,
-  cleared: added(record({ askedMw: long, soldMw: int, price: optional(money) })),
+  cleared: added(record({ askedMw: long, soldMw: int, price: optional(money), marginMw: list(int) })),
   winner: optional(record({ slot: Digest, account: text, amount: money, rank: Rank })),
 });
 export type LotResult = Value<typeof LotResult>;
@@ -185,7 +185,29 @@ export type Row = Value<typeof Row>;
 
 export const Page = record({ shard: int, lot: int, number: int, lotRows: int, rows: list(Row) });
 
-export const ProvedPage = record({ page: Page, amounts: bytes, path: Path });
+/** What became of a row, on a divisible lot or under a credit limit. */
+export const Verdict = record({
+  quantity: int,
+  filled: int,
+  status: choice(
+    "bad_signature",
+    "unfunded",
+    "withdrawn",
+    "applied",
+    "void",
+    "unopenable",
+    "over_deposit",
+    "won",
+    "lost",
+    "revoked",
+    "suspended",
+    "incomplete",
+    "lot_withdrawn",
+  ),
+});
+export type Verdict = Value<typeof Verdict>;
+
+export const ProvedPage = record({ page: Page, amounts: bytes, verdicts: added(bytes), path: Path });
 export type ProvedPage = Value<typeof ProvedPage>;
 
 export const Pages = record({ pages: list(ProvedPage), next: optional(record({ lot: int, page: int })) });

@@ -4,14 +4,17 @@ import { check, decode, type Hex, long } from "./codec.ts";
 import type { Entry } from "./entry.ts";
 import { hash, leadsTo, merkleRoot } from "./hash.ts";
 import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt, Row } from "./records.ts";
-import { BatchHeader, LotResult, Page, Summary } from "./records.ts";
+import { BatchHeader, LotResult, Page, Summary, Verdict } from "./records.ts";
 
 const AMOUNT_BYTES = 8;
+const VERDICT_BYTES = 9;
 
-export type RowStatus = Exclude<Row["standing"], "funded"> | "unopenable" | "over_deposit" | "won" | "lost";
+export type RowStatus = Verdict["status"];
 
 export interface RevealedRow extends Row {
   amount: bigint | undefined;
+  /** What a bid on a divisible lot asked for, and what it won. */
+  megawatts?: { quantity: number; filled: number };
   status: RowStatus;
 }
 
@@ -67,7 +70,8 @@ export function verifyLot(cluster: Cluster, auction: Hex, lot: number, proved: P
   return proved;
 }
 
-function statusOf(row: Row, amount: bigint | undefined, { winner }: LotResult): RowStatus {
+/** The status of a row that has no verdict, unless it is its lot's winner. */
+function statusOf(row: Row, amount: bigint | undefined): RowStatus {
   if (row.standing !== "funded") {
     return row.standing;
   }
@@ -77,11 +81,17 @@ function statusOf(row: Row, amount: bigint | undefined, { winner }: LotResult): 
   if (amount > row.deposit) {
     return "over_deposit";
   }
-  return row.slot === winner?.slot ? "won" : "lost";
+  return "lost";
 }
 
-function verifyPage(lot: ProvedLot, { page, amounts, path }: ProvedPage): RevealedRow[] {
-  const leaf = hash("page", hash("page-rows", Page.encode(page)), amounts);
+function verifyPage(lot: ProvedLot, { page, amounts, verdicts, path }: ProvedPage): RevealedRow[] {
+  const rows = page.rows.length;
+  // The leaf hashes the two end to end, so their lengths are what tells them apart.
+  check(
+    amounts.length === AMOUNT_BYTES * rows && (verdicts === undefined || verdicts.length === VERDICT_BYTES * rows),
+    "a page needs one amount for each row",
+  );
+  const leaf = hash("page", hash("page-rows", Page.encode(page)), amounts, verdicts ?? Uint8Array.of());
   check(
     page.lot === lot.path.index && leadsTo(path, leaf, lot.summary.revealed[page.shard]),
     "a page of bids is not part of this lot's result",
@@ -89,7 +99,15 @@ function verifyPage(lot: ProvedLot, { page, amounts, path }: ProvedPage): Reveal
   return page.rows.map((row, at) => {
     const cents = decode(long, amounts.subarray(AMOUNT_BYTES * at, AMOUNT_BYTES * (at + 1)));
     const amount = cents < 0n ? undefined : cents;
-    return { ...row, amount, status: statusOf(row, amount, lot.result) };
+    const { quantity, filled, status } = verdicts
+      ? decode(Verdict, verdicts.subarray(VERDICT_BYTES * at, VERDICT_BYTES * (at + 1)))
+      : { quantity: 0, filled: 0, status: statusOf(row, amount) };
+    return {
+      ...row,
+      amount,
+      ...(quantity > 0 && { megawatts: { quantity, filled } }),
+      status: row.slot === lot.result.winner?.slot ? "won" : status,
+    };
   });
 }
 
@@ -99,4 +117,28 @@ export function verifyRows(lot: ProvedLot, pages: ProvedPage[]): RevealedRow[] {
   const rows = [...distinct.values()].flatMap((page) => verifyPage(lot, page));
   check(rows.length === lot.result.rows, `the lot has ${lot.result.rows} rows, and its pages hold ${rows.length}`);
   return rows.sort((a, b) => compareRanks(a.rank, b.rank));
+}
+
+/** One step of a demand curve. `mw` is asked for at exactly this price, and `totalMw` at this price or a higher one. */
+export interface DemandStep {
+  price: bigint;
+  mw: number;
+  totalMw: number;
+}
+
+/** The curve of a divisible lot's valid bids, dearest first, from all of its verified rows. It goes on below the reserve. */
+export function demandCurve(rows: RevealedRow[]): DemandStep[] {
+  const byPrice = new Map<bigint, number>();
+  for (const { amount, megawatts, status } of rows) {
+    if (amount !== undefined && megawatts && (status === "won" || status === "lost")) {
+      byPrice.set(amount, (byPrice.get(amount) ?? 0) + megawatts.quantity);
+    }
+  }
+  let totalMw = 0;
+  return [...byPrice]
+    .sort(([a], [b]) => Number(b - a))
+    .map(([price, mw]) => {
+      totalMw += mw;
+      return { price, mw, totalMw };
+    });
 }

@@ -57,6 +57,11 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
             return offeredMw() > 0;
         }
 
+        /** Whether a bid on it may have this quantity, where 0 is none. Any other bid counts as one that does not open. */
+        public boolean takes(int quantityMw) {
+            return isDivisible() ? quantityMw >= 1 && quantityMw <= Product.MAX_MW : quantityMw == 0;
+        }
+
         /** Empty for a lot that is sold whole, whose amounts are money as they are. */
         public Optional<Delivery> delivery() {
             return product.filter(_ -> isDivisible()).map(sold -> new Delivery(sold.minutes()));

@@ -1,16 +1,20 @@
 package gavel.client.audit;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.tally.Clearing;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.PerLot;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Status;
 import gavel.protocol.tally.Tally;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What an audit of one export found. It needs no network and trusts only the cluster file and the earlier audits.
@@ -95,36 +100,58 @@ public record Audit(
     }
 
     private static Optional<Totals> audit(Settled day, Export export, Findings findings, Progress progress) {
+        Optional<long[]> reserves = findings.attempt(() -> reserves(day, export));
+        Stream<ShardAudit.Bids> shards = IntStream.range(0, day.cluster().shards())
+                .mapToObj(shard -> new ShardAudit(day, export, shard, findings, progress).read())
+                .flatMap(Optional::stream);
+        Listing listing = day.auction().listing();
+        if (!listing.hasDivisibleLots()) {
+            // So only one shard is in memory at a time.
+            return judge(day, export, findings, reserves, PerLot.NOTHING, shards.iterator());
+        }
+        List<ShardAudit.Bids> all = shards.toList();
+        if (reserves.isEmpty() || all.size() < day.cluster().shards()) {
+            return Optional.empty();
+        }
+        PerLot cleared = Clearing.ofAll(
+                listing, reserves.get(), all.stream().map(ShardAudit.Bids::cut).toList());
+        return judge(day, export, findings, reserves, cleared, all.iterator());
+    }
+
+    private static Optional<Totals> judge(
+            Settled day,
+            Export export,
+            Findings findings,
+            Optional<long[]> reserves,
+            PerLot cleared,
+            Iterator<ShardAudit.Bids> shards) {
         List<Tally> tallies = new ArrayList<>();
-        Books.Keeper books = new Books.Keeper();
+        Books.Keeper books = new Books.Keeper(day);
         Map<Status, Long> statuses = new EnumMap<>(Status.class);
         long batches = 0;
         long entries = 0;
-        for (int shard = 0; shard < day.cluster().shards(); shard++) {
-            Optional<ShardAudit.Outcome> outcome = new ShardAudit(day, export, shard, findings, progress).run();
-            if (outcome.isPresent()) {
-                tallies.add(outcome.get().tally());
-                batches += outcome.get().batches();
-                entries += outcome.get().entries();
-                outcome.get().rows().rows().forEach(row -> {
-                    books.add(row);
-                    statuses.merge(row.status(), 1L, Long::sum);
-                });
-            }
+        while (shards.hasNext()) {
+            ShardAudit.Outcome outcome = shards.next().judge(cleared);
+            tallies.add(outcome.tally());
+            batches += outcome.batches();
+            entries += outcome.entries();
+            outcome.rows().rows().forEach(row -> {
+                books.add(row);
+                statuses.merge(row.status(), 1L, Long::sum);
+            });
         }
-        Optional<long[]> reserves = findings.attempt(() -> reserves(day, export));
         if (reserves.isEmpty() || tallies.size() < day.cluster().shards()) {
             return Optional.empty();
         }
         List<LotResult> lots =
-                Result.merge(day.auction().listing(), reserves.get(), tallies).lots();
+                Result.merge(day.auction(), reserves.get(), cleared, tallies).lots();
         IntStream.range(0, lots.size())
                 .forEach(lot -> compare(day.result().lots().get(lot), lots.get(lot), findings));
         Map<String, Long> rows = new LinkedHashMap<>();
         statuses.forEach((status, count) -> rows.put(status.toString(), count));
-        long sold = lots.stream().filter(lot -> lot.winner().isPresent()).count();
+        long sold = lots.stream().filter(lot -> lot.price().isPresent()).count();
         return Optional.of(
-                new Totals(batches, entries, rows, lots.size(), sold, books.close(day, export, findings), day.basis()));
+                new Totals(batches, entries, rows, lots.size(), sold, books.close(export, findings), day.basis()));
     }
 
     private static long[] reserves(Settled day, Export export) {
@@ -156,8 +183,19 @@ public record Audit(
                 .formatted(
                         lot.winner()
                                 .map(won -> "a sale to " + won.account() + " at " + won.amount())
-                                .orElse("no sale"),
+                                .or(() -> lot.cleared().map(Audit::describe))
+                                .orElse(lot.isWithdrawn() ? "a withdrawal" : "no sale"),
                         lot.reserve().map(Money::toString).orElse("unopenable"),
                         lot.rows());
+    }
+
+    private static String describe(LotResult.Cleared lot) {
+        return "a sale of %d MW of the %d asked for%s"
+                .formatted(
+                        lot.soldMw(),
+                        lot.askedMw(),
+                        lot.price()
+                                .map(price -> " at " + price + " (by shard, " + lot.marginMw() + " MW at the margin)")
+                                .orElse(""));
     }
 }

@@ -200,7 +200,7 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
             case INCOMPLETE -> "but its set was not complete at the close";
             case LOT_WITHDRAWN -> "but the exchange withdrew its lot";
             case SUSPENDED -> "but the exchange suspended its account";
-            case UNFUNDED -> "but its deposit did not fit the account's funds";
+            case UNFUNDED -> "but it did not fit the account's funds";
             case OVER_DEPOSIT -> "but its amount exceeds its deposit";
             case UNOPENABLE -> "but its proof or its content is bad";
             case BAD_SIGNATURE -> "but no key that may bid in this auction signed it";

@@ -86,6 +86,12 @@ record RowList(Result result, List<ProvedPage> pages) {
         fields.put("deposit", RevealedRow::deposit);
         fields.put("rank", RevealedRow::rank);
         fields.put("replaced slot", row -> row.replaces().map(Digest::toString).orElse("none"));
+        fields.put(
+                "quantity",
+                row -> row.megawatts().map(RevealedRow.Megawatts::quantity).orElse(0));
+        fields.put(
+                "filled MW",
+                row -> row.megawatts().map(RevealedRow.Megawatts::filled).orElse(0));
         fields.put("status", RevealedRow::status);
         return fields.entrySet().stream()
                 .filter(field -> !field.getValue()

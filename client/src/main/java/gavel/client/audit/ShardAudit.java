@@ -7,7 +7,8 @@ import gavel.protocol.lane.Tip;
 import gavel.protocol.opening.EvidenceCheck;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.OpenedChunk;
-import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.OpenedCut;
+import gavel.protocol.tally.PerLot;
 import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.Standings;
@@ -22,6 +23,17 @@ import java.util.stream.IntStream;
 final class ShardAudit {
     /** What a shard whose lanes and openings are sound comes to. */
     record Outcome(Tally tally, long batches, long entries, RowList rows) {}
+
+    /** Such a shard's bids. What they win of a divisible lot depends on every other shard's. */
+    record Bids(ShardAudit audit, OpenedCut cut, long batches, long entries) {
+        Outcome judge(PerLot cleared) {
+            audit.progress.begin(audit.day.task("statuses", audit.shard), 1);
+            Revealed revealed = cut.reveal(cleared);
+            RowList rows = audit.compare(revealed);
+            audit.progress.step(1);
+            return new Outcome(revealed.tally(), batches, entries, rows);
+        }
+    }
 
     private final Settled day;
     private final Export export;
@@ -46,7 +58,7 @@ final class ShardAudit {
         }
     }
 
-    Optional<Outcome> run() {
+    Optional<Bids> read() {
         List<Tip> cut = day.cut(shard);
         progress.begin(
                 day.task("certificates", shard),
@@ -68,12 +80,14 @@ final class ShardAudit {
                 || each(checked, lane -> open(shares, lane)).size() < cut.size()) {
             return Optional.empty();
         }
-        progress.begin(day.task("statuses", shard), 1);
-        Revealed revealed = reveal(checked.stream().flatMap(List::stream).toList(), shares.opened());
-        RowList rows = compare(revealed);
-        progress.step(1);
-        return Optional.of(new Outcome(
-                revealed.tally(), lanes.stream().mapToLong(Lane::batches).sum(), entries, rows));
+        Register register = new Register(day.result().lots().size(), new SecureRandom().nextLong())
+                .add(checked.stream().flatMap(List::stream).toList());
+        OpenedCut bids = OpenedCut.of(
+                Standings.of(register, day.auction(), shard),
+                shares.opened(),
+                Runtime.getRuntime().availableProcessors());
+        return Optional.of(
+                new Bids(this, bids, lanes.stream().mapToLong(Lane::batches).sum(), entries));
     }
 
     private List<StampedBatch> batches(Lane lane) {
@@ -104,18 +118,6 @@ final class ShardAudit {
             progress.step(Opened.length(batches));
             return lane;
         });
-    }
-
-    private Revealed reveal(List<CheckedBatch> cut, Opened opened) {
-        Register register = new Register(day.result().lots().size(), new SecureRandom().nextLong()).add(cut);
-        Paging paging = new Paging(Standings.of(register, day.auction(), shard));
-        int parts = Runtime.getRuntime().availableProcessors();
-        return new Revealed(
-                day.id(),
-                IntStream.range(0, parts)
-                        .parallel()
-                        .mapToObj(part -> paging.hash(part, parts).open(opened::amounts))
-                        .toList());
     }
 
     /** Returns the true rows. Equal roots mean equal rows, so they are compared one by one only to name a fault. */

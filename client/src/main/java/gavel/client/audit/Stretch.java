@@ -66,7 +66,7 @@ record Stretch(
     private static Ledger ledger(Cluster cluster, History history, BiConsumer<Block, Ledger> visitor) {
         try {
             return Fault.ifRefused(Finding.Kind.LOG, "the log", () -> history.replay(cluster, visitor));
-        } catch (NoSuchElementException e) {
+        } catch (NoSuchElementException | IndexOutOfBoundsException e) {
             // The ledger takes a signed result as true, and looks its winners up unchecked.
             throw new Fault(Finding.Kind.LOG, "the log has a result whose winner is no account");
         }

@@ -2,8 +2,10 @@ package gavel.core.message;
 
 import gavel.protocol.quorum.Vote;
 import gavel.protocol.tally.Certified;
+import gavel.protocol.tally.CertifiedPart;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.CertifiedTally;
+import gavel.protocol.tally.Clearing;
 import gavel.protocol.tally.RowsStored;
 import gavel.wire.Digest;
 import gavel.wire.Tag;
@@ -17,16 +19,33 @@ public sealed interface TallyMessage extends Message {
     enum Kind {
         TALLY,
         RESULT,
-        ROWS_STORED
+        ROWS_STORED,
+        PRICES,
+        MARGINS;
+
+        public static Kind of(Clearing.Pass pass) {
+            return pass == Clearing.Pass.PRICES ? PRICES : MARGINS;
+        }
     }
 
     /** Names one {@link Certified} value of an auction by the shard that signs it. */
-    record Item(Kind kind, int shard) {
+    record Item(Kind kind, int shard, int part) {
         public static final Item RESULT = new Item(Kind.RESULT, 0);
+
+        public Item(Kind kind, int shard) {
+            this(kind, shard, 0);
+        }
+
+        /** Another part under the same certificate. */
+        public Item withPart(int number) {
+            return new Item(kind, shard, number);
+        }
 
         public static Item of(Certified value) {
             return switch (value) {
                 case CertifiedTally tally -> new Item(Kind.TALLY, tally.tally().shard());
+                case CertifiedPart part ->
+                    new Item(Kind.of(part.whole().pass()), part.whole().shard(), part.number());
                 case CertifiedResult _ -> RESULT;
                 case RowsStored stored -> new Item(Kind.ROWS_STORED, stored.shard());
             };

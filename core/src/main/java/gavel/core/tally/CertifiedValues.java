@@ -10,6 +10,7 @@ import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
 import gavel.core.message.TallyMessage.Kind;
 import gavel.protocol.tally.Certified;
+import gavel.protocol.tally.CertifiedPart;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,12 +42,27 @@ final class CertifiedValues {
                 self, Timer.RESULT_FETCH.duration(), List::of, item -> new TallyMessage.Wants(auction, item));
     }
 
-    boolean holds(Item item) {
+    private boolean holds(Item item) {
         return held.containsKey(item);
     }
 
     <T extends Certified> Optional<T> get(Item item, Class<T> type) {
         return Optional.ofNullable(held.get(item)).map(type::cast);
+    }
+
+    /** All the parts that the first is one of, once they are all here. */
+    Optional<List<CertifiedPart>> parts(Item first) {
+        return get(first, CertifiedPart.class)
+                .filter(_ -> holdsWhole(first))
+                .map(known -> IntStream.range(0, known.whole().parts().size())
+                        .mapToObj(part ->
+                                get(first.withPart(part), CertifiedPart.class).orElseThrow())
+                        .toList());
+    }
+
+    /** Whether it holds all that this item's certificate covers. */
+    boolean holdsWhole(Item item) {
+        return IntStream.range(0, mostParts(item)).allMatch(part -> holds(item.withPart(part)));
     }
 
     /** Takes a value that is known to be certified. */
@@ -56,7 +73,7 @@ final class CertifiedValues {
             // The other shards' tallies queue on one network card. While they keep coming, none is overdue.
             fetcher.extendWaits();
             List<Peer> to = new ArrayList<>(across(item));
-            if (item.equals(Item.RESULT) || (item.kind() == Kind.TALLY && item.shard() != self.shard())) {
+            if (item.kind() != Kind.ROWS_STORED && (item.shard() == 0 || item.shard() != self.shard())) {
                 // Results wait for these, and a peer's own validator may be late with them in the other shard.
                 to.addAll(self.shardPeers());
             }
@@ -99,30 +116,50 @@ final class CertifiedValues {
     }
 
     private boolean needs(Item item) {
-        if (holds(item) || item.shard() < 0 || item.shard() >= self.cluster().shards()) {
+        if (holds(item)
+                || item.shard() < 0
+                || item.shard() >= self.cluster().shards()
+                || item.part() < 0
+                || item.part() >= mostParts(item)) {
             return false;
         }
         return switch (item.kind()) {
-            case TALLY -> !holds(Item.RESULT) && item.shard() != 0 && (item.shard() == self.shard() || isChild(item));
+            case PRICES, MARGINS ->
+                !holds(Item.RESULT) && !holdsWhole(new Item(item.kind(), 0)) && (item.shard() == 0 || passesHere(item));
+            case TALLY -> !holds(Item.RESULT) && item.shard() != 0 && passesHere(item);
             case RESULT -> item.shard() == 0;
             case ROWS_STORED -> ShardTree.isUnder(item.shard(), self.shard());
         };
     }
 
-    private boolean isChild(Item item) {
-        return ShardTree.children(self).contains(new Peer(self.validator(), item.shard()));
+    /** The first part says how many there are. */
+    private int mostParts(Item item) {
+        return switch (item.kind()) {
+            case PRICES, MARGINS ->
+                get(item.withPart(0), CertifiedPart.class)
+                        .map(first -> first.whole().parts().size())
+                        .orElse(CertifiedPart.MAX_COUNT);
+            case TALLY, RESULT, ROWS_STORED -> 1;
+        };
+    }
+
+    /** Whether it is this shard's, or one that this shard adds to its own. */
+    private boolean passesHere(Item item) {
+        return item.shard() == self.shard()
+                || ShardTree.children(self).contains(new Peer(self.validator(), item.shard()));
     }
 
     /** The processes of other shards that may need it. */
     private List<Peer> across(Item item) {
-        return switch (item.kind()) {
-            // Upwards too: a process that has the result stops tallying, so those that lost it must get it back.
-            case RESULT ->
-                Stream.concat(ShardTree.children(self).stream(), ShardTree.parent(self).stream())
-                        .toList();
-            case TALLY, ROWS_STORED ->
-                ShardTree.parent(self).filter(_ -> item.kind() != Kind.TALLY || item.shard() == self.shard()).stream()
-                        .toList();
-        };
+        if (item.shard() == 0 && item.kind() != Kind.ROWS_STORED) {
+            // Upwards too: a process that has a decision stops working towards it, so those that lost it must get it
+            // back.
+            return Stream.concat(ShardTree.children(self).stream(), ShardTree.parent(self).stream())
+                    .toList();
+        }
+        return ShardTree.parent(self)
+                .filter(_ -> item.kind() == Kind.ROWS_STORED || item.shard() == self.shard())
+                .stream()
+                .toList();
     }
 }

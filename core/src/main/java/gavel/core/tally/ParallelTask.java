@@ -4,6 +4,8 @@ import gavel.core.host.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -31,6 +33,23 @@ final class ParallelTask<T> {
     static <T> void over(
             Host host, int parts, Supplier<Host.Priority> priority, IntFunction<T> job, Consumer<List<T>> then) {
         new ParallelTask<>(host, parts, priority, job, then).advance();
+    }
+
+    /** For a task that the result waits for. Each worker takes parts until none is left, with no turn of the core thread between. */
+    static <T> void over(Host host, int parts, IntFunction<T> job, Consumer<List<T>> then) {
+        AtomicInteger next = new AtomicInteger();
+        Map<Integer, T> done = new ConcurrentSkipListMap<>();
+        over(
+                host,
+                Math.min(parts, host.workers()),
+                () -> Host.Priority.NORMAL,
+                worker -> {
+                    for (int part = next.getAndIncrement(); part < parts; part = next.getAndIncrement()) {
+                        done.put(part, job.apply(part));
+                    }
+                    return worker;
+                },
+                _ -> then.accept(List.copyOf(done.values())));
     }
 
     private void advance() {

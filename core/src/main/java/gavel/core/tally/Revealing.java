@@ -9,9 +9,9 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.tally.HashedPages;
+import gavel.protocol.tally.OpenedCut;
 import gavel.protocol.tally.Paging;
 import gavel.protocol.tally.Register;
-import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.Standings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>During bidding, firm batches go into the {@link Register}, one job at a time.
  *   <li>From the close entry, beside the opening, the funds are judged, and each lot is sorted and hashed.
- *   <li>The amounts then only have to be hashed and compared.
+ *   <li>With the amounts comes the credit limit, if the auction has one.
  * </ol>
  */
 final class Revealing {
@@ -43,7 +42,7 @@ final class Revealing {
     private final Auction auction;
     private final FirmLanes lanes;
     private final Supplier<Optional<Opened>> opened;
-    private final BiConsumer<Revealed, Opened> then;
+    private final BiConsumer<OpenedCut, Opened> then;
 
     /** Each lane's batches as they were given to the register. */
     private final Map<LaneId, List<CheckedBatch>> filed = new HashMap<>();
@@ -61,7 +60,7 @@ final class Revealing {
             Auction auction,
             FirmLanes lanes,
             Supplier<Optional<Opened>> opened,
-            BiConsumer<Revealed, Opened> then) {
+            BiConsumer<OpenedCut, Opened> then) {
         this.self = self;
         this.auction = auction;
         this.lanes = lanes;
@@ -163,22 +162,16 @@ final class Revealing {
 
     private void reveal(List<HashedPages> pages, Opened amounts) {
         waiting = null;
-        List<List<HashedPages>> shares = pages.stream()
-                .gather(Gatherers.windowFixed(
-                        Math.ceilDiv(pages.size(), self.host().workers())))
-                .toList();
-        ParallelTask.over(
-                self.host(),
-                shares.size(),
-                () -> Host.Priority.NORMAL,
-                part -> shares.get(part).stream()
-                        .map(run -> run.open(amounts::amounts))
-                        .toList(),
-                runs -> work(
-                        () -> new Revealed(
-                                auction.id(),
-                                runs.stream().flatMap(List::stream).toList()),
-                        revealed -> then.accept(revealed, amounts)));
+        OpenedCut cut = new OpenedCut(pages, amounts);
+        if (cut.hasCreditLimit()) {
+            ParallelTask.over(
+                    self.host(),
+                    cut.parts(),
+                    cut::overLimit,
+                    unfunded -> work(() -> cut.without(unfunded), judged -> then.accept(judged, amounts)));
+        } else {
+            then.accept(cut, amounts);
+        }
     }
 
     private <T> void work(Supplier<T> job, Consumer<T> onDone) {

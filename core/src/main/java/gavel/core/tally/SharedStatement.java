@@ -5,12 +5,10 @@ import gavel.core.message.TallyMessage;
 import gavel.protocol.quorum.Ballot;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
-import gavel.protocol.tally.Certified;
 import gavel.wire.Digest;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One statement that every process of this shard works out for itself, signs, and sends to all the others. */
@@ -18,30 +16,28 @@ final class SharedStatement {
     private final Self self;
     private final Digest auction;
     private final TallyMessage.Kind kind;
-    private final Consumer<Certified> onCertified;
 
     /** The latest vote of each validator that was quicker than this one. */
     private final Map<Integer, Vote> early = new TreeMap<>();
 
-    private record Known(Ballot ballot, Function<Certificate, Certified> certify) {}
+    private record Known(Ballot ballot, Consumer<Certificate> onCertified) {}
 
     private @Nullable Known known;
     private int votesSent;
 
-    SharedStatement(Self self, Digest auction, TallyMessage.Kind kind, Consumer<Certified> onCertified) {
+    SharedStatement(Self self, Digest auction, TallyMessage.Kind kind) {
         this.self = self;
         this.auction = auction;
         this.kind = kind;
-        this.onCertified = onCertified;
     }
 
     TallyMessage.Item item() {
         return new TallyMessage.Item(kind, self.shard());
     }
 
-    /** Starts counting, and votes. {@code certify} joins the certificate to what the statement is about. */
-    void open(Digest statement, Function<Certificate, Certified> certify) {
-        known = new Known(new Ballot(self.cluster(), self.shard(), statement), certify);
+    /** Starts counting, and votes. */
+    void open(Digest statement, Consumer<Certificate> onCertified) {
+        known = new Known(new Ballot(self.cluster(), self.shard(), statement), onCertified);
         vote();
         early.forEach(this::onVote);
         early.clear();
@@ -76,7 +72,7 @@ final class SharedStatement {
         if (now == null) {
             early.put(sender, vote);
         } else if (now.ballot().certificate().isEmpty()) {
-            now.ballot().add(sender, vote).map(now.certify()).ifPresent(onCertified);
+            now.ballot().add(sender, vote).ifPresent(now.onCertified());
         }
     }
 }

@@ -10,7 +10,6 @@ import gavel.core.lane.FirmLanes;
 import gavel.core.message.TallyMessage;
 import gavel.core.message.TallyMessage.Item;
 import gavel.core.message.TallyMessage.Kind;
-import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Stage;
@@ -20,6 +19,9 @@ import gavel.protocol.quorum.Vote;
 import gavel.protocol.tally.Certified;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.CertifiedTally;
+import gavel.protocol.tally.Clearing;
+import gavel.protocol.tally.OpenedCut;
+import gavel.protocol.tally.PerLot;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.RowsStored;
@@ -35,12 +37,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One auction in one process, from the close entry to the settlement.
  *
  * <ol>
+ *   <li>If any lots are divisible, the shards clear them together, in one {@link ClearingPass} and then another.
  *   <li>Every process works out its shard's rows and tally.
  *   <li>Each shard but the first merges that with the tallies of those below it in the {@link ShardTree}, and certifies it.
  *   <li>The first shard merges in the reserves too, and certifies the result. Every process publishes it as it comes.
@@ -48,11 +52,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>The first shard submits the settlement.
  * </ol>
  *
- * <p>Nothing here is stored before step 3: a process that restarts before the settlement does it all again.
+ * <p>Nothing here is stored before step 4: a process that restarts before the settlement does it all again.
  */
 public final class Tallying {
 
-    private record Own(Revealed revealed, long[] reserveCents) {}
+    private record Own(OpenedCut cut, long[] reserveCents) {}
 
     private final Self self;
     private final Auction auction;
@@ -67,7 +71,14 @@ public final class Tallying {
 
     private final SharedStatement storage;
 
+    private final List<ClearingPass> passes;
+    private final List<SharedStatement> statements;
     private @Nullable Own own;
+
+    /** What the last pass decided, from the time that the rows are being worked out. */
+    private PerLot cleared = PerLot.NOTHING;
+
+    private @Nullable Revealed revealed;
     private final Set<Step> begun = EnumSet.noneOf(Step.class);
     private boolean resultStored;
     private boolean rowsStored;
@@ -75,6 +86,7 @@ public final class Tallying {
 
     private enum Step {
         RETRYING,
+        REVEALING,
         SIGNING,
         PUBLISHING,
         STORING,
@@ -96,11 +108,17 @@ public final class Tallying {
         this.submit = submit;
         this.onChange = onChange;
         this.certified = new CertifiedValues(self, auction.id(), this::advance);
-        this.outcome =
-                new SharedStatement(self, auction.id(), self.shard() == 0 ? Kind.RESULT : Kind.TALLY, certified::hold);
-        this.storage = new SharedStatement(self, auction.id(), Kind.ROWS_STORED, certified::hold);
-        this.revealing = new Revealing(self, auction, lanes, opened, (revealed, amounts) -> {
-            own = new Own(revealed, amounts.reserves());
+        this.outcome = new SharedStatement(self, auction.id(), self.shard() == 0 ? Kind.RESULT : Kind.TALLY);
+        this.storage = new SharedStatement(self, auction.id(), Kind.ROWS_STORED);
+        this.passes = auction.listing().hasDivisibleLots()
+                ? Stream.of(Clearing.Pass.values())
+                        .map(pass -> new ClearingPass(self, auction, pass, certified, this::advance))
+                        .toList()
+                : List.of();
+        this.statements = Stream.concat(passes.stream().map(ClearingPass::statement), Stream.of(outcome, storage))
+                .toList();
+        this.revealing = new Revealing(self, auction, lanes, opened, (cut, amounts) -> {
+            own = new Own(cut, amounts.reserves());
             advance();
         });
     }
@@ -125,15 +143,16 @@ public final class Tallying {
             });
         }
         if (own != null) {
-            if (result.isPresent() || certified.holds(outcome.item())) {
-                store(own.revealed());
+            if (revealed == null) {
+                clear(own, result);
+            } else if (result.isPresent() || certified.holdsWhole(outcome.item())) {
+                store(revealed);
             } else {
-                sign(own);
+                sign(revealed, own.reserveCents(), cleared);
             }
         }
         if (!settled()) {
-            outcome.advance();
-            storage.advance();
+            statements.forEach(SharedStatement::advance);
             result.ifPresent(this::settle);
         }
     }
@@ -144,7 +163,7 @@ public final class Tallying {
         }
         switch (message) {
             case TallyMessage.Signed(var _, Kind kind, Vote vote) -> {
-                for (SharedStatement statement : List.of(outcome, storage)) {
+                for (SharedStatement statement : statements) {
                     if (statement.item().equals(new Item(kind, from.shard()))) {
                         statement.onVote(from.validator(), vote);
                     }
@@ -155,7 +174,7 @@ public final class Tallying {
                 certified.onHolds(
                         from,
                         holds.items().stream()
-                                .filter(item -> !(item.equals(outcome.item()) && outcome.expectsVotes()))
+                                .filter(item -> !expectsVotesOn(item))
                                 .toList());
             case TallyMessage.Wants wants -> certified.onWants(from, wants.item());
             case TallyMessage.Gives gives -> certified.onGives(from, gives.value());
@@ -176,8 +195,42 @@ public final class Tallying {
         return auction.stage() == Stage.SETTLED;
     }
 
-    private void sign(Own own) {
-        List<Tally> tallies = new ArrayList<>(List.of(own.revealed().tally()));
+    private boolean expectsVotesOn(Item item) {
+        return item.kind() != Kind.ROWS_STORED
+                && statements.stream()
+                        .anyMatch(statement -> statement.item().equals(item.withPart(0)) && statement.expectsVotes());
+    }
+
+    /** A process that has the result needs no pass, so it can finish when nobody takes part in them any more. */
+    private void clear(Own own, Optional<CertifiedResult> result) {
+        if (result.isPresent()) {
+            reveal(own.cut(), result.get().result()::cleared);
+            return;
+        }
+        Optional<PerLot> decided = Optional.of(PerLot.NOTHING);
+        for (ClearingPass pass : passes) {
+            decided = pass.advance(own.cut(), own.reserveCents(), decided);
+        }
+        decided.ifPresent(last -> reveal(own.cut(), () -> last));
+    }
+
+    private void reveal(OpenedCut cut, Supplier<PerLot> decision) {
+        if (begun.add(Step.REVEALING)) {
+            PerLot decided = decision.get();
+            cleared = decided;
+            ParallelTask.over(
+                    self.host(),
+                    cut.parts(),
+                    part -> cut.open(decided, part),
+                    runs -> self.host().work(Host.Priority.NORMAL, () -> new Revealed(runs), rows -> {
+                        revealed = rows;
+                        advance();
+                    }));
+        }
+    }
+
+    private void sign(Revealed revealed, long[] reserveCents, PerLot cleared) {
+        List<Tally> tallies = new ArrayList<>(List.of(revealed.tally()));
         for (Peer child : ShardTree.children(self)) {
             Optional<CertifiedTally> below = certified.get(new Item(Kind.TALLY, child.shard()), CertifiedTally.class);
             if (below.isEmpty()) {
@@ -186,13 +239,13 @@ public final class Tallying {
             tallies.add(below.get().tally());
         }
         if (begun.add(Step.SIGNING)) {
-            Listing listing = auction.listing();
+
             open(() -> {
                 if (self.shard() != 0) {
                     Tally tally = Tally.merge(tallies);
                     return new Proposal(tally.statement(), certificate -> new CertifiedTally(tally, certificate));
                 }
-                Result result = Result.merge(listing, own.reserveCents(), tallies);
+                Result result = Result.merge(auction, reserveCents, cleared, tallies);
                 return new Proposal(
                         result.summary().statement(), certificate -> new CertifiedResult(result, certificate));
             });
@@ -204,7 +257,9 @@ public final class Tallying {
     private void open(Supplier<Proposal> job) {
         self.host().work(Host.Priority.NORMAL, job, proposal -> {
             reach(CloseTimes.Step.VOTE);
-            outcome.open(proposal.statement(), proposal.certify());
+            outcome.open(
+                    proposal.statement(),
+                    certificate -> certified.hold(proposal.certify().apply(certificate)));
         });
     }
 
@@ -215,28 +270,37 @@ public final class Tallying {
     /** Only once the outcome is certified, so that the disk and the workers never hold that up. */
     private void store(Revealed revealed) {
         if (begun.add(Step.STORING)) {
-            Digest root = revealed.tally().revealed();
+
             results.keep(revealed, () -> {
                 rowsStored = true;
                 reach(CloseTimes.Step.STORED);
                 if (!stopped && !settled()) {
-                    storage.open(
-                            RowsStored.statement(auction.id(), root),
-                            certificate -> new RowsStored(auction.id(), self.shard(), root, certificate));
+                    vouchFor(revealed);
                 }
                 onChange.run();
             });
         }
     }
 
+    private void vouchFor(Revealed revealed) {
+        Digest root = revealed.tally().revealed();
+        self.host()
+                .work(
+                        Host.Priority.NORMAL,
+                        revealed::charges,
+                        charges -> storage.open(
+                                RowsStored.statement(auction.id(), root, charges),
+                                certificate -> certified.hold(
+                                        new RowsStored(auction.id(), self.shard(), root, charges, certificate))));
+    }
+
     private void settle(CertifiedResult result) {
-        List<Certificate> stored = IntStream.range(0, self.cluster().shards())
+        List<RowsStored> stored = IntStream.range(0, self.cluster().shards())
                 .mapToObj(shard -> certified.get(new Item(Kind.ROWS_STORED, shard), RowsStored.class))
                 .flatMap(Optional::stream)
-                .map(RowsStored::certificate)
                 .toList();
         if (self.shard() == 0 && stored.size() == self.cluster().shards() && begun.add(Step.SETTLING)) {
-            submit.accept(new Command.Settle(new Settlement(result, stored)));
+            submit.accept(new Command.Settle(Settlement.of(result, stored)));
         }
     }
 
@@ -244,8 +308,8 @@ public final class Tallying {
         if (stopped || settled()) {
             return false;
         }
-        for (SharedStatement statement : List.of(outcome, storage)) {
-            if (!certified.holds(statement.item())) {
+        for (SharedStatement statement : statements) {
+            if (!certified.holdsWhole(statement.item())) {
                 statement.vote();
             }
         }

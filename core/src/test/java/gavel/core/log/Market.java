@@ -150,7 +150,7 @@ final class Market {
                 Collections.nCopies(cluster.shards(), Digest.ZERO),
                 List.of(new LotResult("lot", Optional.of(Money.ZERO), 1, Optional.of(offer))));
         List<Certificate> stored = IntStream.range(0, cluster.shards())
-                .mapToObj(shard -> certify(shard, RowsStored.statement(id(name), Digest.ZERO)))
+                .mapToObj(shard -> certify(shard, RowsStored.statement(id(name), Digest.ZERO, Optional.empty())))
                 .toList();
         return new Command.Settle(new Settlement(
                 new CertifiedResult(result, certify(0, result.summary().statement())), stored));

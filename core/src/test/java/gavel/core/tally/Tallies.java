@@ -28,6 +28,7 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.market.Product;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
@@ -48,6 +49,8 @@ import java.util.stream.IntStream;
 /** Four validators with a quorum of three, tallying one closed auction over a network that a test can spoil. */
 final class Tallies {
     static final int LOTS = 400;
+    static final int OFFERED_MW = 101;
+    static final int BID_MW = 2;
     private static final int ACCOUNTS = 8;
     private static final LaneId LANE = new LaneId(1, 1);
 
@@ -80,7 +83,10 @@ final class Tallies {
                                     .filter(bid -> bid.shard() == peer.shard())
                                     .mapToLong(Bid::cents)
                                     .toArray()),
-                    new long[LOTS]);
+                    Map.of(
+                            LANE,
+                            bids.stream().mapToInt(_ -> divisible ? BID_MW : 0).toArray()),
+                    new long[auction.listing().lots().size()]);
             tallying = new Tallying(
                     self,
                     auction,
@@ -126,20 +132,28 @@ final class Tallies {
     /** What a sender's message becomes on the way. */
     BiFunction<Peer, Message, Message> forge = (_, message) -> message;
 
+    private final boolean divisible;
     private final TestCluster keys;
-    private final Ledger ledger;
+    final Ledger ledger;
     private final List<CheckedBatch> batches = new ArrayList<>();
     private final Random random = new Random(3);
 
     Tallies(int shards) {
+        this(shards, LOTS, false);
+    }
+
+    /** @param divisible if so, prices are few, so that the margin has ties */
+    Tallies(int shards, int lots, boolean divisible) {
+        this.divisible = divisible;
         keys = TestCluster.of(4, 3, shards);
         cluster = keys.cluster();
         ledger = new Ledger(cluster);
         Listing listing = new Listing(
                 "day",
                 1,
-                IntStream.range(0, LOTS)
+                IntStream.range(0, lots)
                         .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .map(lot -> divisible ? lot.with(Product.megawatts(OFFERED_MW, 60)) : lot)
                         .toList());
         Sealer sealer = new Sealer(cluster, listing.id(cluster));
         List<Sealer.Bidder> bidders =
@@ -147,7 +161,7 @@ final class Tallies {
         order(new Instruction.ListAuction(
                 listing,
                 Collections.nCopies(
-                        LOTS, sealer.reserves(List.of(Money.ZERO), random).getFirst())));
+                        lots, sealer.reserves(List.of(Money.ZERO), random).getFirst())));
         auction = ledger.auction(sealer.auction()).orElseThrow();
         for (int shard = 0; shard < shards; shard++) {
             int home = shard;
@@ -233,7 +247,7 @@ final class Tallies {
                         .mapToObj(i -> new Sealer.Draft(
                                 bidder,
                                 i < 35 ? 0 : random.nextInt(LOTS),
-                                new Money(random.nextInt(1_000_000)),
+                                new Money(random.nextInt(divisible ? 9 : 1_000_000)),
                                 new Money(1_000_000),
                                 Optional.empty())))
                 .toList();

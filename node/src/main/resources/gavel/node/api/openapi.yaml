@@ -815,6 +815,11 @@ components:
         type: {type: string, enum: [certified_result]}
         result: {$ref: "#/components/schemas/Result"}
         certificate: {$ref: "#/components/schemas/Certificate"}
+    Charges:
+      type: object
+      required: [packed]
+      properties:
+        packed: {type: string, contentEncoding: base16}
     Checkpoint:
       type: object
       required: [height, block, pages]
@@ -1216,11 +1221,12 @@ components:
         winner: {$ref: "#/components/schemas/Offer"}
     LotResult.Cleared:
       type: object
-      required: [askedMw, soldMw]
+      required: [askedMw, soldMw, marginMw]
       properties:
         askedMw: {type: integer, format: int64}
         soldMw: {type: integer}
         price: {$ref: "#/components/schemas/Money"}
+        marginMw: {type: array, items: {type: integer}}
     LotShares:
       type: object
       required: [sealed, shares]
@@ -1488,6 +1494,7 @@ components:
       properties:
         page: {$ref: "#/components/schemas/Page"}
         amounts: {type: string, contentEncoding: base16}
+        verdicts: {type: string, contentEncoding: base16}
         path: {$ref: "#/components/schemas/MerkleTree.Path"}
     ProvedRow:
       type: object
@@ -1535,7 +1542,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, unsupported_terms]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, unsupported_terms, too_many_divisible_lots]
     Replies.Auctions:
       type: object
       required: [auctions]
@@ -1685,6 +1692,7 @@ components:
       required: [result, stored]
       properties:
         result: {$ref: "#/components/schemas/CertifiedResult"}
+        charges: {type: array, items: {$ref: "#/components/schemas/Charges"}}
         stored: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
     ShareProof:
       type: object

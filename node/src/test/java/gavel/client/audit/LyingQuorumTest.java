@@ -22,7 +22,8 @@ import gavel.protocol.log.History;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
-import gavel.protocol.tally.Paging;
+import gavel.protocol.tally.OpenedCut;
+import gavel.protocol.tally.PerLot;
 import gavel.protocol.tally.Register;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
@@ -31,10 +32,12 @@ import gavel.protocol.tally.Standings;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -273,17 +276,14 @@ class LyingQuorumTest extends OnExportedDays {
 
     /** Has a quorum sign shard 0's rows as made from these batches, with the victim's lane's amounts changed. */
     private void publishFalsely(Auction auction, List<CheckedBatch> batches, Consumer<long[]> change) {
-        Paging paging = new Paging(Standings.of(new Register(2, 1).add(batches), auction, 0));
-        Revealed rows = new Revealed(days.auction, List.of(paging.hash(0, 1).open(id -> {
-            List<CheckedBatch> own = batches.stream()
-                    .filter(batch -> batch.batch().header().lane().equals(id))
-                    .toList();
-            long[] amounts = open(id, own);
-            if (id.equals(lane.id())) {
-                change.accept(amounts);
-            }
-            return amounts;
-        })));
+        Map<LaneId, long[]> amounts = new HashMap<>();
+        batches.stream()
+                .collect(Collectors.groupingBy(batch -> batch.batch().header().lane()))
+                .forEach((id, own) -> amounts.put(id, open(id, own)));
+        change.accept(amounts.get(lane.id()));
+        Standings standings = Standings.of(new Register(2, 1).add(batches), auction, 0);
+        Revealed rows =
+                OpenedCut.of(standings, new Opened(amounts, new long[0]), 1).reveal(PerLot.NOTHING);
         export.write(
                 Export.rows(0),
                 IntStream.range(0, rows.leaves()).mapToObj(rows::page).toList());

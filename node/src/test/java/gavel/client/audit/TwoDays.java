@@ -13,7 +13,6 @@ import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
-import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -29,19 +28,11 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
-import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
 import gavel.protocol.log.Chain;
-import gavel.protocol.log.Commit;
 import gavel.protocol.log.History;
-import gavel.protocol.log.Phase;
-import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
-import gavel.protocol.quorum.Vote;
-import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Result;
-import gavel.protocol.tally.RowsStored;
-import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,14 +76,14 @@ final class TwoDays {
         earlier = new Export(folder.resolve("earlier"));
         quiet = new Export(folder.resolve("quiet"));
         busy = new Export(folder.resolve("busy"));
-        List<Node> nodes = start();
+        List<Node> nodes = start(roster, cluster);
         try (Network network = new Network(cluster)) {
             Client client = network.client();
             Exchange exchange = client.exchange(LocalRoster.EXCHANGE);
             List<Sealer.Bidder> bidders =
-                    List.of(enrol(exchange, name("trader", 0)), enrol(exchange, name("trader", 1)));
-            Sealer.Bidder robbed = enrol(exchange, name("robbed", 0));
-            Sealer.Bidder suspended = enrol(exchange, name("suspended", 0));
+                    List.of(enrol(exchange, name(cluster, "trader", 0)), enrol(exchange, name(cluster, "trader", 1)));
+            Sealer.Bidder robbed = enrol(exchange, name(cluster, "robbed", 0));
+            Sealer.Bidder suspended = enrol(exchange, name(cluster, "suspended", 0));
             Digest before = list(exchange, "earlier", 2).id(cluster);
             client.reader().end(before).join();
             Listing first = list(exchange, "quiet", 2);
@@ -128,35 +119,12 @@ final class TwoDays {
         }
     }
 
-    /** What a quorum that conspires can sign. */
     Certificate conspire(int shard, Digest statement) {
-        return Certificate.of(IntStream.rangeClosed(1, cluster.quorum())
-                .mapToObj(validator -> Vote.cast(
-                        cluster,
-                        shard,
-                        statement,
-                        validator,
-                        1,
-                        Boots.none(cluster.size()),
-                        KeyFolder.open(roster.config(validator).keys()).signingKey()))
-                .toList());
+        return new Conspiracy(roster, cluster).sign(shard, statement);
     }
 
-    /** Rewrites an export's log as if a quorum had settled with another result. */
     void settleFalsely(Export export, Result result) {
-        History real = export.read(Export.LOG).getFirst();
-        List<Certificate> stored = IntStream.range(0, cluster.shards())
-                .mapToObj(shard -> conspire(
-                        shard, RowsStored.statement(auction, result.revealed().get(shard))))
-                .toList();
-        CertifiedResult signed =
-                new CertifiedResult(result, conspire(0, result.summary().statement()));
-        Body body = new Body(List.of(new Command.Settle(new Settlement(signed, stored))));
-        BlockHeader last = real.blocks().getLast().commit().header();
-        BlockHeader header = new BlockHeader(last.height(), last.parent(), body.digest(), Optional.empty());
-        List<Block> blocks = new ArrayList<>(real.blocks());
-        blocks.set(blocks.size() - 1, commit(header, body));
-        export.write(Export.LOG, List.of(new History(real.base(), real.pages(), blocks)));
+        new Conspiracy(roster, cluster).settle(export, result, Optional.empty());
     }
 
     /** Rewrites the busy day's log to start after the quiet day, from a snapshot that a quorum has changed. */
@@ -192,18 +160,15 @@ final class TwoDays {
         List<Block> blocks = new ArrayList<>();
         for (Block block : real.blocks()) {
             Body body = new Body(block.body().commands().stream().map(change).toList());
-            blocks.add(commit(chain.next(body, body.digest()).orElseThrow(), body));
+            blocks.add(new Conspiracy(roster, cluster)
+                    .commit(chain.next(body, body.digest()).orElseThrow(), body));
             chain.apply(blocks.getLast());
         }
         export.write(Export.LOG, List.of(new History(real.base(), real.pages(), blocks)));
         export.write(Export.BALANCES, List.of());
     }
 
-    private Block commit(BlockHeader header, Body body) {
-        return new Block(new Commit(1, header, conspire(0, Phase.COMMIT.statement(1, header))), body);
-    }
-
-    private List<Node> start() throws IOException {
+    static List<Node> start(LocalRoster roster, Cluster cluster) throws IOException {
         List<Node> nodes = new ArrayList<>();
         for (int validator = 1; validator <= cluster.size(); validator++) {
             NodeConfig first = roster.config(validator);
@@ -216,7 +181,7 @@ final class TwoDays {
         return nodes;
     }
 
-    private String name(String prefix, int shard) {
+    static String name(Cluster cluster, String prefix, int shard) {
         return Stream.iterate(0, i -> i + 1)
                 .map(i -> prefix + "-" + i)
                 .filter(one -> cluster.shardOf(one) == shard)
@@ -262,9 +227,10 @@ final class TwoDays {
     private void bar(Exchange exchange, Bidding bidding, Sealer.Bidder robbed, Sealer.Bidder suspended) {
         send(bidding, List.of(bid(robbed, 1, 9, 999), bid(suspended, 1, 9, 998)));
         SigningKey key = SigningKey.generate(RANDOM);
-        exchange.order(new Instruction.Revoke(name("robbed", 0), key.verifyingKey()))
+        exchange.order(new Instruction.Revoke(name(cluster, "robbed", 0), key.verifyingKey()))
                 .join();
-        exchange.order(new Instruction.Suspend(name("suspended", 0), true)).join();
+        exchange.order(new Instruction.Suspend(name(cluster, "suspended", 0), true))
+                .join();
         send(bidding, List.of(bid(new Sealer.Bidder(key, 0), 1, 0, 7)));
     }
 

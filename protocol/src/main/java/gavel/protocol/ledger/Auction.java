@@ -5,6 +5,8 @@ import gavel.protocol.Listing;
 import gavel.protocol.close.Cut;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.Charges;
+import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,7 +37,7 @@ public final class Auction {
 
     private @Nullable CloseEntry closeEntry;
     private @Nullable Unlock unlock;
-    private @Nullable CertifiedResult result;
+    private @Nullable Settlement settlement;
 
     Auction(
             Digest id,
@@ -118,7 +120,12 @@ public final class Auction {
     }
 
     public Optional<CertifiedResult> result() {
-        return Optional.ofNullable(result);
+        return Optional.ofNullable(settlement).map(Settlement::result);
+    }
+
+    /** What its settlement charged in each shard for divisible lots. It is empty if it has none. */
+    public List<Charges> charges() {
+        return Optional.ofNullable(settlement).flatMap(Settlement::charges).orElse(List.of());
     }
 
     public Bidders bidders() {
@@ -176,8 +183,8 @@ public final class Auction {
         }
     }
 
-    void setResult(CertifiedResult certified) {
-        result = certified;
+    void settle(Settlement logged) {
+        settlement = logged;
     }
 
     void end(Ended ended) {

@@ -4,7 +4,6 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.opening.Blind;
-import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
 import java.util.Collection;
@@ -314,7 +313,7 @@ public final class Ledger {
             case Command.Publish publish ->
                 publish.copies().forEach(copy -> get(copy.auction()).addBlind(copy));
             case Command.HoldShard(Digest id, int shard, var _) -> get(id).hold(shard);
-            case Command.Settle(Settlement settlement) -> settle(get(settlement.auction()), settlement.result());
+            case Command.Settle(Settlement settlement) -> settle(get(settlement.auction()), settlement);
         }
     }
 
@@ -343,13 +342,17 @@ public final class Ledger {
         return judged.ruling();
     }
 
-    private void settle(Auction auction, CertifiedResult result) {
-        for (var lot : result.result().lots()) {
+    private void settle(Auction auction, Settlement settlement) {
+        for (var lot : settlement.result().result().lots()) {
             lot.winner()
                     .ifPresent(winner -> accounts.put(
                             accounts.named(winner.account()).orElseThrow().charge(winner.amount())));
         }
-        auction.setResult(result);
+        auction.settle(settlement);
+        auction.charges()
+                .forEach(shard -> shard.byAccount()
+                        .forEach((account, due) ->
+                                accounts.put(accounts.get(account).charge(due))));
         lastSettled = auction;
         end(auction, Optional.empty());
     }

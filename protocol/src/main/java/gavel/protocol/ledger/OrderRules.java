@@ -3,8 +3,9 @@ package gavel.protocol.ledger;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.Roster;
-import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Disclosure;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 
 /** What each of the exchange's orders would do to a ledger as it is now. Nothing changes until a ruling's effect is run. */
 final class OrderRules {
+    /** A result has a number for each divisible lot and shard, and its settlement must fit a block. */
+    private static final int MAX_MARGINS = 1_000_000;
+
     private final Ledger ledger;
     private final Cluster cluster;
     private final Accounts accounts;
@@ -140,10 +144,10 @@ final class OrderRules {
         }
         RefusedException.unless(hasLines || auctions.linesAt() == 0, Refusal.RETIRED, name);
         RefusedException.unless(
-                terms.listing().market().equals(MarketRules.DEFAULT)
-                        && !terms.listing().hasDivisibleLots(),
-                Refusal.UNSUPPORTED_TERMS,
-                name);
+                terms.listing().market().disclosure() == Disclosure.PUBLIC, Refusal.UNSUPPORTED_TERMS, name);
+        long divisible =
+                terms.listing().lots().stream().filter(Listing.Lot::isDivisible).count();
+        RefusedException.unless(divisible * cluster.shards() <= MAX_MARGINS, Refusal.TOO_MANY_DIVISIBLE_LOTS, name);
         // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
         RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
         RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);

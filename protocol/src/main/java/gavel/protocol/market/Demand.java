@@ -1,6 +1,7 @@
 package gavel.protocol.market;
 
 import gavel.protocol.Money;
+import gavel.wire.Varints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -16,7 +17,7 @@ public record Demand(long[] pricesCents, long[] mws) {
         return total(asks.pricesCents(), bid -> asks.mws()[bid]);
     }
 
-    /** The curves of several shards, or pages of one, together. */
+    /** The curves of several shards together. */
     public static Demand sum(List<Demand> parts) {
         long[] prices = parts.stream()
                 .flatMapToLong(part -> Arrays.stream(part.pricesCents))
@@ -24,6 +25,35 @@ public record Demand(long[] pricesCents, long[] mws) {
         long[] mws =
                 parts.stream().flatMapToLong(part -> Arrays.stream(part.mws)).toArray();
         return total(prices, at -> mws[at]);
+    }
+
+    /** The dearest prices, down to the first that takes the demand past the offer. No cheaper one can move the margin. */
+    public Demand top(int offeredMw) {
+        int from = mws.length;
+        for (long askedMw = 0; from > 0 && askedMw <= offeredMw; ) {
+            askedMw += mws[--from];
+        }
+        return new Demand(Arrays.copyOfRange(pricesCents, from, mws.length), Arrays.copyOfRange(mws, from, mws.length));
+    }
+
+    public byte[] pack() {
+        long[] numbers = new long[2 * mws.length];
+        for (int at = 0; at < mws.length; at++) {
+            numbers[2 * at] = pricesCents[at] - (at == 0 ? 0 : pricesCents[at - 1]);
+            numbers[2 * at + 1] = mws[at];
+        }
+        return Varints.pack(numbers);
+    }
+
+    public static Demand unpack(byte[] packed) {
+        long[] numbers = Varints.unpack(packed);
+        long[] prices = new long[numbers.length / 2];
+        long[] mws = new long[prices.length];
+        for (int at = 0; at < prices.length; at++) {
+            prices[at] = numbers[2 * at] + (at == 0 ? 0 : prices[at - 1]);
+            mws[at] = numbers[2 * at + 1];
+        }
+        return new Demand(prices, mws);
     }
 
     /** Where this curve meets the offer. Bids under the reserve play no part. */
@@ -39,9 +69,9 @@ public record Demand(long[] pricesCents, long[] mws) {
             askedMw += mws[at];
         }
         if (askedMw > offeredMw) {
-            return new Margin(new Money(priceCents), askedMw, (int) (offeredMw - dearerMw));
+            return new Margin(reserve, new Money(priceCents), (int) (offeredMw - dearerMw));
         }
-        return new Margin(reserve, askedMw, (int) (offeredMw - (priceCents == reserve.cents() ? dearerMw : askedMw)));
+        return new Margin(reserve, reserve, (int) (offeredMw - (priceCents == reserve.cents() ? dearerMw : askedMw)));
     }
 
     private static Demand total(long[] pricesCents, IntToLongFunction mw) {

@@ -1,9 +1,8 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.bid.Amounts;
-import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
-import java.util.function.Function;
+import java.util.Arrays;
 
 /**
  * The pages of a run of lots, which lack only their amounts. It keeps each page's hash and where each amount will be,
@@ -46,11 +45,6 @@ public final class HashedPages {
         }
     }
 
-    /** Takes each lane's cents by place in the lane, with {@link Amounts#UNOPENABLE} where there are none. */
-    public OpenedPages open(Function<LaneId, long[]> amounts) {
-        return new OpenedPages(this, copies.lanes().stream().map(amounts).toArray(long[][]::new));
-    }
-
     Digest digest(int leaf) {
         return digests[leaf - fromLeaf];
     }
@@ -75,20 +69,16 @@ public final class HashedPages {
         return paging.firstLeaf(lot) + (low - first) / Page.ROWS;
     }
 
-    /** The amounts that a page publishes, out of every lane's. */
-    long[] amounts(int leaf, long[][] byLane) {
-        int first = paging.firstRow(leaf);
-        long[] cents = new long[paging.firstRow(leaf + 1) - first];
-        for (int i = 0, at = first - fromRow; i < cents.length; i++, at++) {
-            cents[i] = lanes[at] == NO_LANE ? Amounts.UNOPENABLE : byLane[lanes[at]][places[at]];
-        }
-        return cents;
+    int[] slots(int from, int to) {
+        return Arrays.copyOfRange(slots, from - fromRow, to - fromRow);
     }
 
-    /** One slot's amount, out of every lane's. */
-    long amount(int slot, long[][] byLane) {
-        Copies.Copy copy = copies.get(slot);
-        return byLane[copy.lane()][copy.place()];
+    /** Fills the arrays with what the rows from {@code first} on publish. */
+    void read(Contents contents, int first, long[] cents, int[] mws) {
+        for (int i = 0, at = first - fromRow; i < cents.length; i++, at++) {
+            cents[i] = lanes[at] == NO_LANE ? Amounts.UNOPENABLE : contents.cents[lanes[at]][places[at]];
+            mws[i] = lanes[at] == NO_LANE ? 0 : contents.mws[lanes[at]][places[at]];
+        }
     }
 
     /** A lot at a time, so that its rows are fetched from memory once. */

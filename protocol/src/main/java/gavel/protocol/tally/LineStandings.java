@@ -6,6 +6,7 @@ import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The standings of an auction whose bids are lines. At most one key of an account is not barred, so each rule can go by
@@ -22,6 +23,7 @@ final class LineStandings extends Standings {
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));
 
+        IntStream.range(0, cut.lots()).filter(auction::isWithdrawn).forEach(this::withdraw);
         accountKeys().forEach(key -> {
             switch (auction.bidders().status(cut.keyWithNumber(key))) {
                 case ADMITTED -> fund(key);
@@ -47,13 +49,19 @@ final class LineStandings extends Standings {
 
     /** Most accounts could pay for every entry that they ever sent, and their slots are not visited. */
     private void fund(int key) {
-        if (register.totalDepositsCents(key) > fundsCents(key)) {
+        if (!hasCreditLimit() && register.totalDepositsCents(key) > fundsCents(key)) {
             int[] standing = Arrays.stream(register.slotsOfKey(key))
                     .filter(slot -> standing(slot) == Standing.FUNDED)
                     .toArray();
             register.sortByRank(standing);
             LineRules.fund(lines, standing, fundsCents(key), slot -> set(slot, Standing.UNFUNDED));
         }
+    }
+
+    private void withdraw(int lot) {
+        int[] slots = new int[register.rows(lot)];
+        register.slotsOfLot(lot, slots, 0);
+        Arrays.stream(slots).forEach(slot -> setIfWellSigned(slot, Standing.LOT_WITHDRAWN));
     }
 
     private void bar(int key, Standing standing) {

@@ -4,13 +4,14 @@ import gavel.protocol.Money;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * How one lot ended.
  *
  * @param withdrawn true if the exchange took the lot out of the auction, and otherwise empty
- * @param reserve empty if it could not be opened or the lot was withdrawn, and then there is no sale
+ * @param reserve empty if it could not be opened, and then there is no sale
  * @param rows the size of the lot's revealed set, in all shards
  * @param cleared present if the lot is divisible. Its winners are in its rows
  * @param winner of a lot that is sold whole. It pays its own amount
@@ -29,9 +30,10 @@ public record LotResult(
      *
      * @param askedMw by the valid bids at or above the reserve
      * @param price what every winner pays for each MWh, or empty if nothing is sold
+     * @param marginMw for each shard, what its bids at exactly that price have won. It is empty if nothing is sold
      */
-    public record Cleared(long askedMw, int soldMw, Optional<Money> price) {
-        public static final Cleared NOTHING = new Cleared(0, 0, Optional.empty());
+    public record Cleared(long askedMw, int soldMw, Optional<Money> price, List<Integer> marginMw) {
+        public static final Cleared NOTHING = new Cleared(0, 0, Optional.empty(), List.of());
     }
 
     public LotResult(String lot, Optional<Money> reserve, int rows, Optional<Offer> winner) {

@@ -1,96 +1,105 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Amounts;
+import gavel.protocol.market.Delivery;
 import gavel.wire.Digest;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
-/** A run of pages with their amounts: its Merkle leaves, and its best bid on each lot. Immutable. */
+/** A run of pages with their amounts: its Merkle leaves, its best bid on each whole lot, and what it has won of the others. Immutable. */
 public final class OpenedPages {
     final HashedPages pages;
 
     /** 32 bytes for each page. */
     final byte[] leaves;
 
-    private final long[][] byLane;
-
     /** For each lot of the run. */
-    private final int[] bestSlots;
+    final List<Tally.Lot> tallies = new ArrayList<>();
 
-    /** The slot whose rank the best has in a tie. */
-    private final int[] bestTieSlots;
+    private final OpenedCut cut;
+    private final PerLot cleared;
+    private final Paging paging;
+    private final Listing listing;
+    private final int fromRow;
 
-    /** {@link Amounts#UNOPENABLE}, which is below every amount, for a lot with no valid bid here. */
-    private final long[] bestCents;
+    /** For each row, unless no lot of the run is divisible. */
+    private final int[] filledMw;
 
-    OpenedPages(HashedPages pages, long[][] byLane) {
+    /** What a {@link ProvedPage} has of the opening. */
+    record Opening(byte[] amounts, Optional<byte[]> verdicts) {}
+
+    OpenedPages(OpenedCut cut, HashedPages pages, PerLot cleared) {
+        this.cut = cut;
         this.pages = pages;
-        this.byLane = byLane;
+        this.cleared = cleared;
+        this.paging = pages.paging;
+        this.listing = paging.standings().listing();
+        this.fromRow = paging.firstRow(pages.fromLeaf);
         this.leaves = new byte[(pages.toLeaf - pages.fromLeaf) * Digest.SIZE];
-        this.bestSlots = new int[pages.toLot - pages.fromLot];
-        this.bestTieSlots = new int[bestSlots.length];
-        this.bestCents = new long[bestSlots.length];
-        Arrays.fill(bestCents, Amounts.UNOPENABLE);
-        for (int leaf = pages.fromLeaf; leaf < pages.toLeaf; leaf++) {
-            long[] cents = pages.amounts(leaf, byLane);
-            weigh(leaf, cents);
-            Page.leaf(pages.digest(leaf), encode(cents)).write(leaves, (leaf - pages.fromLeaf) * Digest.SIZE);
+        boolean divisible =
+                listing.lots().subList(pages.fromLot, pages.toLot).stream().anyMatch(Listing.Lot::isDivisible);
+        this.filledMw = new int[divisible ? paging.firstRow(pages.toLeaf) - fromRow : 0];
+        for (int lot = pages.fromLot; lot < pages.toLot; lot++) {
+            OpenedRows rows = cut.rowsOfLot(pages, lot);
+            tallies.add(new Tally.Lot(
+                    paging.rows(lot), listing.lots().get(lot).isDivisible() ? Optional.empty() : rows.best()));
+            fill(lot, rows);
+            hash(lot, rows);
         }
     }
 
-    /** The best valid bid on one of its lots. */
-    Optional<Offer> best(int lot) {
-        int at = lot - pages.fromLot;
-        if (bestCents[at] == Amounts.UNOPENABLE) {
-            return Optional.empty();
-        }
-        Standings standings = pages.paging.standings();
-        Register register = standings.register();
-        return Optional.of(new Offer(
-                register.slot(bestSlots[at]),
-                standings.name(register.key(bestSlots[at])),
-                new Money(bestCents[at]),
-                register.copies().rank(bestTieSlots[at], standings.shard())));
+    Opening opening(int leaf) {
+        return opening(leaf, cut.rows(pages, leaf, leaf + 1), 0);
     }
 
-    byte[] encodedAmounts(int leaf) {
-        return encode(pages.amounts(leaf, byLane));
-    }
-
-    private void weigh(int leaf, long[] cents) {
-        Paging paging = pages.paging;
-        int lot = paging.lotOf(leaf) - pages.fromLot;
-        int first = paging.firstRow(leaf);
-        for (int i = 0; i < cents.length; i++) {
-            int slot = pages.slot(first + i);
-            if (cents[i] >= bestCents[lot] && isValid(slot, cents[i])) {
-                offer(lot, slot, cents[i]);
+    /** Adds what each key pays for these lots. An account's charge is rounded once for each lot. */
+    void charge(long[] centsByKey) {
+        Register register = paging.standings().register();
+        int[] wonMw = new int[centsByKey.length];
+        for (int lot = pages.fromLot; lot < pages.toLot; lot++) {
+            Optional<Money> price = totals(lot).price();
+            if (price.isPresent()) {
+                Delivery delivery = listing.lots().get(lot).delivery().orElseThrow();
+                int first = paging.firstRow(paging.firstLeaf(lot));
+                int[] keys = new int[paging.rows(lot)];
+                for (int i = 0; i < keys.length; i++) {
+                    keys[i] = register.key(pages.slot(first + i));
+                    wonMw[keys[i]] += filledMw[first + i - fromRow];
+                }
+                for (int key : keys) {
+                    centsByKey[key] += delivery.chargeCents(price.get().cents(), wonMw[key]);
+                    wonMw[key] = 0;
+                }
             }
         }
     }
 
-    /** Takes a valid bid that is no lower than the best so far. */
-    private void offer(int at, int slot, long cents) {
-        Standings standings = pages.paging.standings();
-        int tieSlot = standings.tieSlot(slot, other -> pages.amount(other, byLane));
-        if (cents > bestCents[at] || standings.register().ranksBefore(tieSlot, bestTieSlots[at])) {
-            bestSlots[at] = slot;
-            bestTieSlots[at] = tieSlot;
-            bestCents[at] = cents;
+    private LotResult.Cleared totals(int lot) {
+        return cleared.get(lot, LotResult.Cleared.class).orElse(LotResult.Cleared.NOTHING);
+    }
+
+    private void fill(int lot, OpenedRows rows) {
+        LotResult.Cleared totals = totals(lot);
+        totals.price().ifPresent(price -> {
+            int[] wonMw = rows.fill(
+                    price,
+                    totals.marginMw().get(paging.standings().shard()),
+                    listing.market().ties());
+            System.arraycopy(wonMw, 0, filledMw, paging.firstRow(paging.firstLeaf(lot)) - fromRow, wonMw.length);
+        });
+    }
+
+    private void hash(int lot, OpenedRows rows) {
+        for (int leaf = paging.firstLeaf(lot); leaf < paging.firstLeaf(lot + 1); leaf++) {
+            Opening opening = opening(leaf, rows, (leaf - paging.firstLeaf(lot)) * Page.ROWS);
+            Page.leaf(pages.digest(leaf), opening.amounts(), opening.verdicts())
+                    .write(leaves, (leaf - pages.fromLeaf) * Digest.SIZE);
         }
     }
 
-    private boolean isValid(int slot, long cents) {
-        Standings standings = pages.paging.standings();
-        return Status.unlessWon(standings.standing(slot), standings.register().depositCents(slot), cents)
-                == Status.LOST;
-    }
-
-    private static byte[] encode(long[] cents) {
-        ByteBuffer bytes = ByteBuffer.allocate(cents.length * Long.BYTES);
-        bytes.asLongBuffer().put(cents);
-        return bytes.array();
+    private Opening opening(int leaf, OpenedRows rows, int first) {
+        return new Opening(rows.amounts(first), rows.verdicts(first, filledMw, paging.firstRow(leaf) - fromRow));
     }
 }

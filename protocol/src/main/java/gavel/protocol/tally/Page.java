@@ -4,6 +4,7 @@ import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,10 +50,12 @@ public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) 
         return ROWS_DOMAIN.hashRaw(encoded, 0, length);
     }
 
-    static Digest leaf(Digest page, byte[] amounts) {
-        byte[] content = new byte[Digest.SIZE + amounts.length];
-        page.write(content, 0);
-        System.arraycopy(amounts, 0, content, Digest.SIZE, amounts.length);
-        return LEAF.hashRaw(content, 0, content.length);
+    /** The page fixes the number of rows, so the length says whether there are verdicts. */
+    static Digest leaf(Digest page, byte[] amounts, Optional<byte[]> verdicts) {
+        MessageDigest sha = LEAF.start();
+        sha.update(page.bytes());
+        sha.update(amounts);
+        verdicts.ifPresent(sha::update);
+        return Digest.read(sha.digest(), 0);
     }
 }

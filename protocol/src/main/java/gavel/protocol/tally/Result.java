@@ -3,8 +3,10 @@ package gavel.protocol.tally;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
+import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,22 +19,40 @@ import java.util.Optional;
  */
 public record Result(Digest auction, List<Digest> revealed, List<LotResult> lots) {
     /**
-     * Picks each lot's winner: the best of the shards' best bids, if it reaches the reserve.
+     * Picks the winner of each lot that is sold whole: the best of the shards' best bids, if it reaches the reserve.
      *
      * @param reserveCents one for each lot, or {@link Amounts#UNOPENABLE}
+     * @param cleared what the {@link Clearing} decided of the others
      * @param tallies which between them have each shard once
      */
-    public static Result merge(Listing listing, long[] reserveCents, List<Tally> tallies) {
+    public static Result merge(Auction auction, long[] reserveCents, PerLot cleared, List<Tally> tallies) {
+        Listing listing = auction.listing();
         Tally all = Tally.merge(tallies);
         List<LotResult> lots = new ArrayList<>();
         for (int lot = 0; lot < listing.lots().size(); lot++) {
             Optional<Money> reserve = Amounts.money(reserveCents[lot]);
             Optional<Offer> winner = all.best(lot)
                     .filter(offer -> reserve.isPresent() && offer.amount().compareTo(reserve.get()) >= 0);
-            lots.add(new LotResult(listing.lots().get(lot).name(), reserve, all.rows(lot), winner));
+            Listing.Lot listed = listing.lots().get(lot);
+            lots.add(new LotResult(
+                    listed.name(),
+                    auction.isWithdrawn(lot) ? Optional.of(true) : Optional.empty(),
+                    reserve,
+                    all.rows(lot),
+                    cleared.get(lot, LotResult.Cleared.class)
+                            .or(() -> Optional.of(LotResult.Cleared.NOTHING))
+                            .filter(_ -> listed.isDivisible()),
+                    winner));
         }
         return new Result(
                 all.auction(), all.roots().stream().map(Tally.Root::revealed).toList(), List.copyOf(lots));
+    }
+
+    /** What the {@link Clearing} decided, which is all that a shard needs to work out its rows. */
+    public PerLot cleared() {
+        return new PerLot(lots.stream()
+                .map(lot -> lot.cleared().map(Wire::encode).orElse(PerLot.SILENT))
+                .toList());
     }
 
     /** The tree whose leaves are the lots. */

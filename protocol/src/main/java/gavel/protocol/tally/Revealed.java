@@ -1,13 +1,16 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.Money;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -20,24 +23,36 @@ public final class Revealed {
     private final Tally tally;
 
     /** @param runs all of one {@link Paging}'s, in order */
-    public Revealed(Digest auction, List<OpenedPages> runs) {
+    public Revealed(List<OpenedPages> runs) {
         this.paging = runs.getFirst().pages.paging;
         this.register = paging.standings().register();
         this.runs = List.copyOf(runs);
         ByteBuffer leaves = ByteBuffer.allocate(paging.leaves() * Digest.SIZE);
         runs.forEach(run -> leaves.put(run.leaves));
         this.tree = new MerkleTree(leaves.array());
-        List<Tally.Lot> lots = new ArrayList<>();
-        for (OpenedPages run : runs) {
-            for (int lot = run.pages.fromLot; lot < run.pages.toLot; lot++) {
-                lots.add(new Tally.Lot(paging.rows(lot), run.best(lot)));
-            }
-        }
-        this.tally = Tally.of(auction, paging.standings().shard(), tree.root(), lots);
+        List<Tally.Lot> lots =
+                runs.stream().flatMap(run -> run.tallies.stream()).toList();
+        this.tally = Tally.of(paging.standings().auction(), paging.standings().shard(), tree.root(), lots);
     }
 
     public Tally tally() {
         return tally;
+    }
+
+    /** Empty unless the auction has divisible lots. It reads every row. */
+    public Optional<Charges> charges() {
+        Standings standings = paging.standings();
+        if (!standings.listing().hasDivisibleLots()) {
+            return Optional.empty();
+        }
+        long[] centsByKey = new long[register.keyCount()];
+        runs.forEach(run -> run.charge(centsByKey));
+        SortedMap<Integer, Money> byAccount = new TreeMap<>();
+        standings
+                .accountKeys()
+                .filter(key -> centsByKey[key] > 0)
+                .forEach(key -> byAccount.put(standings.account(key), new Money(centsByKey[key])));
+        return Optional.of(Charges.of(byAccount));
     }
 
     /** How many pages there are, in all lots. */
@@ -82,7 +97,8 @@ public final class Revealed {
         return leaf -> {
             OpenedPages run = runOf(leaf);
             ByteBuffer page = rows.encode(run.pages, leaf);
-            byte[] rest = Wire.concat(run.encodedAmounts(leaf), tree.path(leaf));
+            OpenedPages.Opening opening = run.opening(leaf);
+            byte[] rest = Wire.encode(new ProvedPage.Rest(opening.amounts(), opening.verdicts(), tree.path(leaf)));
             return ByteBuffer.allocate(page.limit() + rest.length)
                     .put(page)
                     .put(rest)

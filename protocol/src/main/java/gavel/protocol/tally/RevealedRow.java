@@ -2,6 +2,8 @@ package gavel.protocol.tally;
 
 import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.market.Asks;
+import gavel.protocol.market.Demand;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import java.util.Comparator;
@@ -58,5 +60,19 @@ public record RevealedRow(
                 .sorted(Comparator.comparing(RevealedRow::rank))
                 .toList();
         return rows.size() == lot.result().rows() ? Optional.of(rows) : Optional.empty();
+    }
+
+    /** The curve of a divisible lot's valid bids, given all of its rows. It goes on below the reserve. */
+    public static Demand demand(List<RevealedRow> rows) {
+        List<RevealedRow> valid = rows.stream()
+                .filter(row -> row.megawatts.isPresent() && (row.status == Status.WON || row.status == Status.LOST))
+                .toList();
+        return Demand.of(new Asks(
+                valid.stream()
+                        .mapToLong(row -> row.amount.orElseThrow().cents())
+                        .toArray(),
+                valid.stream()
+                        .mapToInt(row -> row.megawatts.orElseThrow().quantity())
+                        .toArray()));
     }
 }

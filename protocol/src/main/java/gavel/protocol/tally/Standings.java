@@ -1,9 +1,12 @@
 package gavel.protocol.tally;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
+import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.legacy.ChainStandings;
+import gavel.protocol.market.Collateral;
 import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.Optional;
@@ -20,6 +23,9 @@ public abstract class Standings {
 
     protected final Register register;
 
+    private final Digest auction;
+    private final Listing listing;
+    private final boolean hasCreditLimit;
     private final Bidders bidders;
     private final int shard;
     private final int[] accountsByKey;
@@ -30,10 +36,13 @@ public abstract class Standings {
     /** Every slot that is well signed starts as {@link Standing#FUNDED}. */
     protected Standings(Register cut, Auction auction, int shard) {
         this.register = cut;
+        this.auction = auction.id();
+        this.listing = auction.listing();
+        this.hasCreditLimit = listing.market().collateral() == Collateral.LIMIT;
         this.bidders = auction.bidders();
         this.shard = shard;
         this.accountsByKey = IntStream.range(0, cut.keyCount())
-                .map(key -> account(cut.keyWithNumber(key)))
+                .map(key -> ownerOf(cut.keyWithNumber(key)))
                 .toArray();
         this.standings = new byte[cut.numbers()];
         Arrays.fill(standings, (byte) Standing.FUNDED.ordinal());
@@ -90,6 +99,28 @@ public abstract class Standings {
         return register;
     }
 
+    final Digest auction() {
+        return auction;
+    }
+
+    final Listing listing() {
+        return listing;
+    }
+
+    /** If so, deposits mean nothing, and {@link Credit} judges the funds once the amounts are known. */
+    final boolean hasCreditLimit() {
+        return hasCreditLimit;
+    }
+
+    /** The number of the account with one of the {@link #accountKeys}. */
+    final int account(int key) {
+        return accountsByKey[key];
+    }
+
+    final Rank rank(int slot) {
+        return register.copies().rank(slot, shard);
+    }
+
     final int shard() {
         return shard;
     }
@@ -99,7 +130,7 @@ public abstract class Standings {
         return accountsByKey[key] == NOBODY ? "" : bidders.name(accountsByKey[key]);
     }
 
-    private int account(VerifyingKey key) {
+    private int ownerOf(VerifyingKey key) {
         int account = bidders.number(key);
         return account >= 0 && bidders.shard(account) == shard ? account : NOBODY;
     }

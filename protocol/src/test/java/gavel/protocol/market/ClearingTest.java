@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,13 +18,25 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ClearingTest {
     private record Bid(int account, long priceCents, int mw) {}
 
+    private static final int SHARDS = 3;
+
+    private record Clearing(Margin margin, long askedMw, int[] filledMw) {
+        int soldMw() {
+            return Arrays.stream(filledMw).sum();
+        }
+
+        Optional<Money> price() {
+            return Optional.of(margin.price()).filter(_ -> soldMw() > 0);
+        }
+    }
+
     @Test
     void allWinnersPayTheMarginalPrice() {
         Clearing lot = clear(
                 100, 10, Ties.EARLIEST, new Bid(1, 90, 70), new Bid(2, 40, 50), new Bid(3, 20, 5), new Bid(4, 9, 80));
         assertThat(lot.price()).contains(new Money(40));
         assertThat(lot.filledMw()).containsExactly(70, 30, 0, 0);
-        assertThat(lot.margin().askedMw()).isEqualTo(125);
+        assertThat(lot.askedMw()).isEqualTo(125);
     }
 
     @Test
@@ -46,17 +59,18 @@ class ClearingTest {
     void aLotThatRoundingLeavesUnsoldHasNoPrice() {
         Clearing lot = clear(1, 0, Ties.EQUAL, new Bid(1, 5, 1), new Bid(2, 5, 1));
         assertThat(lot.price()).isEmpty();
-        assertThat(lot.margin().askedMw()).isEqualTo(2);
+        assertThat(lot.askedMw()).isEqualTo(2);
     }
 
     @ParameterizedTest
     @EnumSource
     void theLargestQuantitiesDoNotOverflow(Ties ties) {
-        int most = Integer.MAX_VALUE;
+        int most = Product.MAX_MW;
         Bid bid = new Bid(1, Money.MAX_CENTS, most);
         Clearing lot = clear(most, 0, ties, bid, bid, bid);
         assertThat(lot.filledMw()).containsExactly(most, 0, 0);
-        assertThat(lot.margin()).isEqualTo(new Margin(Money.MAX, 3L * most, most));
+        assertThat(lot.margin()).isEqualTo(new Margin(Money.ZERO, Money.MAX, most));
+        assertThat(lot.askedMw()).isEqualTo(3L * most);
     }
 
     @ParameterizedTest
@@ -78,7 +92,8 @@ class ClearingTest {
                             .orElseThrow();
             int[] filledMw = oneAtATime(offeredMw, price, ties, bids);
             assertThat(lot.filledMw()).as(Arrays.toString(bids)).isEqualTo(filledMw);
-            assertThat(lot.margin()).isEqualTo(new Margin(new Money(price), askedMw, (int)
+            assertThat(lot.askedMw()).isEqualTo(askedMw);
+            assertThat(lot.margin()).isEqualTo(new Margin(new Money(reserve), new Money(price), (int)
                     (offeredMw - mwFrom(price + 1, bids))));
             assertThat(lot.price())
                     .isEqualTo(Optional.of(new Money(price))
@@ -141,8 +156,48 @@ class ClearingTest {
                 Arrays.stream(bids).mapToInt(Bid::mw).toArray());
     }
 
+    /** Takes the bids, which are in rank order, through both passes. An account lives in one shard. */
     private static Clearing clear(int offeredMw, long reserveCents, Ties ties, Bid... bids) {
-        int[] accounts = Arrays.stream(bids).mapToInt(Bid::account).toArray();
-        return Clearing.of(offeredMw, new Money(reserveCents), ties, asks(bids), accounts);
+        List<Bid[]> shards = IntStream.range(0, SHARDS)
+                .mapToObj(shard -> Arrays.stream(bids)
+                        .filter(bid -> bid.account % SHARDS == shard)
+                        .toArray(Bid[]::new))
+                .toList();
+        Margin margin = Demand.sum(shards.stream()
+                        .map(some -> Demand.unpack(
+                                Demand.of(asks(some)).top(offeredMw).pack()))
+                        .toList())
+                .margin(offeredMw, new Money(reserveCents));
+        List<int[]> tied = IntStream.range(0, SHARDS)
+                .mapToObj(shard -> IntStream.range(0, bids.length)
+                        .filter(at -> bids[at].account % SHARDS == shard
+                                && bids[at].priceCents == margin.price().cents())
+                        .toArray())
+                .toList();
+        List<Claims> reports = new ArrayList<>();
+        for (int shard = 0; shard < SHARDS; shard++) {
+            List<Claims.Claim> own = Arrays.stream(tied.get(shard))
+                    .mapToObj(at -> new Claims.Claim(at, bids[at].account % SHARDS, bids[at].mw))
+                    .toList();
+            long askedMw = mwFrom((int) reserveCents, shards.get(shard));
+            reports.add(Claims.unpack(
+                    Claims.of(askedMw, own, select(bids, tied.get(shard), Bid::account), ties, margin.leftMw())
+                            .pack()));
+        }
+        Claims all = Claims.sum(reports, ties, margin.leftMw());
+        int[] marginMw = all.mwByShard(SHARDS, ties, margin.leftMw());
+        int[] filledMw = Arrays.stream(bids)
+                .mapToInt(bid -> bid.priceCents > margin.price().cents() ? bid.mw : 0)
+                .toArray();
+        for (int shard = 0; shard < SHARDS; shard++) {
+            int[] own = tied.get(shard);
+            int[] sharesMw = ties.share(marginMw[shard], select(bids, own, Bid::account), select(bids, own, Bid::mw));
+            IntStream.range(0, own.length).forEach(at -> filledMw[own[at]] = sharesMw[at]);
+        }
+        return new Clearing(margin, all.askedMw(), filledMw);
+    }
+
+    private static int[] select(Bid[] bids, int[] positions, ToIntFunction<Bid> field) {
+        return Arrays.stream(positions).map(at -> field.applyAsInt(bids[at])).toArray();
     }
 }

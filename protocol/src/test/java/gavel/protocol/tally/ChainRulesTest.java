@@ -44,7 +44,7 @@ class ChainRulesTest {
                         .isLessThanOrEqualTo(FUNDS[account]);
             }
         }
-        assertThat(seen).isEqualTo(EnumSet.complementOf(EnumSet.of(Status.REVOKED, Status.SUSPENDED)));
+        assertThat(seen).isEqualTo(EnumSet.range(Status.BAD_SIGNATURE, Status.LOST));
     }
 
     @Test

@@ -55,7 +55,7 @@ class LineRulesTest {
                         .isLessThanOrEqualTo(FUNDS[account]);
             }
         }
-        assertThat(seen).containsExactly(Status.values());
+        assertThat(seen).isEqualTo(EnumSet.range(Status.BAD_SIGNATURE, Status.SUSPENDED));
     }
 
     @Test

@@ -24,6 +24,8 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.legacy.OldLayout;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.opening.Opened;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
@@ -87,7 +89,7 @@ final class MadeUpDay {
     }
 
     /** One shard's input to the rules. */
-    record Shard(List<CheckedBatch> batches, Map<LaneId, long[]> amounts) {}
+    record Shard(List<CheckedBatch> batches, Opened opened) {}
 
     record Ranked(Entry entry, Rank rank) {}
 
@@ -111,6 +113,9 @@ final class MadeUpDay {
     final Cluster cluster;
     final Auction auction;
 
+    /** The quantity of each slot that has one. */
+    final Map<Digest, Integer> megawatts = new HashMap<>();
+
     private final Release release;
     private final Ledger ledger;
     private final SigningKey exchange;
@@ -121,6 +126,17 @@ final class MadeUpDay {
     }
 
     MadeUpDay(int shards, int lots, long[] funds, Release release) {
+        this(
+                shards,
+                MarketRules.DEFAULT,
+                IntStream.range(0, lots)
+                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .toList(),
+                funds,
+                release);
+    }
+
+    MadeUpDay(int shards, MarketRules rules, List<Listing.Lot> lots, long[] funds, Release release) {
         SplittableRandom random = new SplittableRandom(1);
         List<SigningKey> keys =
                 Stream.generate(() -> SigningKey.generate(random)).limit(3).toList();
@@ -135,12 +151,7 @@ final class MadeUpDay {
         cluster = new Cluster(
                 roster,
                 Ceremony.runInMemory(roster.id(), 2, keys, random).getFirst().key());
-        Listing listing = new Listing(
-                "day",
-                2,
-                IntStream.range(0, lots)
-                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
-                        .toList());
+        Listing listing = new Listing("day", 2, rules, lots);
         Ciphertext reserve = new Sealer(cluster, listing.id(cluster))
                 .reserves(List.of(Money.ZERO), random)
                 .getFirst();
@@ -155,7 +166,7 @@ final class MadeUpDay {
                 IntStream.range(0, funds.length)
                         .mapToObj(account -> new Instruction.Transfer(name(account), new Money(funds[account])))
                         .toList()));
-        Instruction.ListAuction terms = new Instruction.ListAuction(listing, Collections.nCopies(lots, reserve));
+        Instruction.ListAuction terms = new Instruction.ListAuction(listing, Collections.nCopies(lots.size(), reserve));
         order(release == Release.CURRENT ? terms : new Instruction.ListAuctionV1(terms));
         auction = ledger.auction(listing.id(cluster)).orElseThrow();
     }
@@ -168,7 +179,7 @@ final class MadeUpDay {
         return order(new Instruction.Suspend(name(account), true));
     }
 
-    private MadeUpDay order(Instruction instruction) {
+    MadeUpDay order(Instruction instruction) {
         Order order = Order.sign(cluster, exchange, 1, instruction);
         ledger.apply(List.of(release == Release.V2 ? new Command.OrderV1(order) : order));
         return this;
@@ -187,6 +198,7 @@ final class MadeUpDay {
         List<CheckedBatch> batches = new ArrayList<>();
         Map<LaneId, BatchHeader> tips = new HashMap<>();
         Map<LaneId, LongStream.Builder> amounts = new HashMap<>();
+        Map<LaneId, IntStream.Builder> quantities = new HashMap<>();
         long stampNs = 1;
         for (int from = 0;
                 from < entries.size();
@@ -211,32 +223,40 @@ final class MadeUpDay {
             for (int i = 0; i < run.size(); i++) {
                 amounts.computeIfAbsent(lane, _ -> LongStream.builder())
                         .add(run.get(i).amount());
+                quantities
+                        .computeIfAbsent(lane, _ -> IntStream.builder())
+                        .add(megawatts.getOrDefault(run.get(i).slot(), 0));
                 ranked.accept(new Ranked(run.get(i), batches.getLast().batch().rank(i)));
             }
         }
         Collections.shuffle(batches, random);
         return new Shard(
                 batches,
-                amounts.entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey,
-                                lane -> lane.getValue().build().toArray())));
+                new Opened(
+                        amounts.entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getKey,
+                                        lane -> lane.getValue().build().toArray())),
+                        quantities.entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getKey,
+                                        lane -> lane.getValue().build().toArray())),
+                        new long[0]));
+    }
+
+    Revealed reveal(int shard, Shard cut, int parts) {
+        return open(shard, cut, parts).reveal(PerLot.NOTHING);
     }
 
     /** As a validator would, it first files some of the batches one by one, and some of those under later stamps. */
-    Revealed reveal(int shard, Shard cut, int parts) {
+    OpenedCut open(int shard, Shard cut, int parts) {
         Register register = new Register(auction.listing().lots().size(), 7);
         SplittableRandom random = new SplittableRandom(cut.batches().size());
         for (CheckedBatch checked : cut.batches().subList(0, cut.batches().size() * 3 / 4)) {
             register.add(List.of(checked.stamped(checked.batch().stampNs() + Math.max(0, random.nextInt(-9, 9)))));
         }
         register.add(cut.batches());
-        Paging paging = new Paging(Standings.of(register, auction, shard));
-        return new Revealed(
-                auction.id(),
-                IntStream.range(0, parts)
-                        .mapToObj(part -> paging.hash(part, parts).open(cut.amounts()::get))
-                        .toList());
+        return OpenedCut.of(Standings.of(register, auction, shard), cut.opened(), parts);
     }
 
     /** A cut of one lane, in one shard. */
@@ -255,7 +275,8 @@ final class MadeUpDay {
     }
 
     Result result(Revealed revealed) {
-        return Result.merge(auction.listing(), new long[auction.listing().lots().size()], List.of(revealed.tally()));
+        return Result.merge(
+                auction, new long[auction.listing().lots().size()], PerLot.NOTHING, List.of(revealed.tally()));
     }
 
     /** Tallies the entries in their accounts' shards, on random lanes, and holds every row and winner against a model. */
@@ -271,8 +292,9 @@ final class MadeUpDay {
             shards.add(reveal(shard, cut(shard, local, 3, 5, dice, ranked::add), 1 + dice.nextInt(7)));
         }
         Result result = Result.merge(
-                auction.listing(),
+                auction,
                 reserves,
+                PerLot.NOTHING,
                 shards.stream().map(Revealed::tally).toList());
         Model model = naive.apply(ranked);
         List<RevealedRow> all = new ArrayList<>();
@@ -320,7 +342,7 @@ final class MadeUpDay {
                 result.tree().path(lot));
     }
 
-    private static List<ProvedPage> pages(List<Revealed> shards, int lot) {
+    static List<ProvedPage> pages(List<Revealed> shards, int lot) {
         return shards.stream()
                 .flatMap(shard -> IntStream.range(shard.firstLeaf(lot), shard.firstLeaf(lot + 1))
                         .mapToObj(shard::page))

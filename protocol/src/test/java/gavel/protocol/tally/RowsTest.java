@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.opening.Opened;
 import gavel.protocol.tally.MadeUpDay.Entry;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -36,8 +38,11 @@ class RowsTest {
         Register register = new Register(LOTS, 7).add(List.of(first, alone(twin, 2, 30)));
         register.add(List.of(first, alone(twin, 2, 10)));
 
-        HashedPages pages = new Paging(Standings.of(register, DAY.auction, 0)).hash(0, 1);
-        Tally tally = new Revealed(DAY.auction.id(), List.of(pages.open(_ -> new long[] {50}))).tally();
+        Opened opened =
+                new Opened(Map.of(new LaneId(1, 1), new long[] {50}, new LaneId(2, 1), new long[] {50}), new long[0]);
+        Tally tally = OpenedCut.of(Standings.of(register, DAY.auction, 0), opened, 1)
+                .reveal(PerLot.NOTHING)
+                .tally();
         assertThat(tally.rows(0)).isEqualTo(2);
         assertThat(tally.best(0).orElseThrow().slot()).isEqualTo(twin.slot());
         assertThat(tally.best(0).orElseThrow().rank().stampNs()).isEqualTo(10);

@@ -1,7 +1,12 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.Listing;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Product;
+import gavel.protocol.market.Ties;
 import gavel.protocol.tally.MadeUpDay.Entry;
 import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
@@ -20,13 +25,15 @@ import java.util.stream.LongStream;
 
 /**
  * Gives one thread's processor time for each step in the tally of a standard day. The first round is that of a validator
- * that has had no time to warm up, which is why this is not a JMH benchmark. The argument is one of the {@link Shape}s.
+ * that has had no time to warm up, which is why this is not a JMH benchmark. The argument is one of the {@link Shape}s,
+ * and {@code -Dscale=4} gives four times the bids and lots.
  */
 public final class TallyTiming {
-    private static final int BIDS = 1_500_000;
+    private static final int SCALE = Integer.getInteger("scale", 1);
+    private static final int BIDS = SCALE * 1_500_000;
     private static final int ACCOUNTS = 40_000;
-    private static final int LOTS = 2_000;
-    private static final int PARTS = 48;
+    private static final int LOTS = SCALE * 2_000;
+    private static final int PARTS = SCALE * 48;
 
     private static final int BATCHES_PER_JOB = 200;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -38,6 +45,10 @@ public final class TallyTiming {
         CHANGES,
         /** The same, and no account could pay for all that it sent. */
         TIGHT_FUNDS,
+        /** First bids on divisible lots, of which about half win. */
+        MEGAWATTS,
+        /** The same under a credit limit, which half of the accounts pass. */
+        CREDIT_LIMIT,
         /** What liars could file: one line, in no order. */
         ONE_LINE
     }
@@ -46,11 +57,24 @@ public final class TallyTiming {
 
     public static void main(String[] args) {
         Shape shape = args.length == 0 ? Shape.FIRST_BIDS : Shape.valueOf(args[0]);
-        long fundsCents = shape == Shape.TIGHT_FUNDS ? 1_800_000 : 1L << 40;
+        long fundsCents =
+                shape == Shape.TIGHT_FUNDS ? 1_800_000 : shape == Shape.CREDIT_LIMIT ? SCALE * 1_100_000L : 1L << 40;
+        boolean divisible = shape == Shape.MEGAWATTS || shape == Shape.CREDIT_LIMIT;
         SplittableRandom random = new SplittableRandom();
         MadeUpDay day = new MadeUpDay(
-                1, LOTS, LongStream.generate(() -> fundsCents).limit(ACCOUNTS).toArray());
-        MadeUpDay.Shard cut = day.cut(0, entries(shape, random), 21, 18, random, _ -> {});
+                1,
+                new MarketRules(Ties.EQUAL, shape == Shape.CREDIT_LIMIT ? Collateral.LIMIT : Collateral.DEPOSIT),
+                IntStream.range(0, LOTS)
+                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .map(lot -> divisible ? lot.with(Product.megawatts(800, 15)) : lot)
+                        .toList(),
+                LongStream.generate(() -> fundsCents).limit(ACCOUNTS).toArray(),
+                MadeUpDay.Release.CURRENT);
+        List<Entry> entries = entries(shape, random);
+        if (divisible) {
+            entries.forEach(entry -> day.megawatts.put(entry.slot(), 1 + random.nextInt(4)));
+        }
+        MadeUpDay.Shard cut = day.cut(0, entries, 21, 18, random, _ -> {});
         // Each lane runs behind by a time of its own, of up to a few jobs.
         List<List<CheckedBatch>> arriving = cut.batches().stream()
                 .sorted(Comparator.comparingLong(checked -> checked.batch().stampNs()
@@ -66,22 +90,32 @@ public final class TallyTiming {
             Standings standings = timed("| standings", () -> Standings.of(register, day.auction, 0));
             Paging paging = timed("names", () -> new Paging(standings));
             List<HashedPages> pages = timed("pages", () -> inParts(part -> paging.hash(part, PARTS)));
-            List<OpenedPages> opened =
-                    timed("| amounts", () -> inParts(part -> pages.get(part).open(cut.amounts()::get)));
-            Revealed revealed = timed("tally", () -> new Revealed(day.auction.id(), opened));
+            OpenedCut all = new OpenedCut(pages, cut.opened());
+            OpenedCut bids = timed("| limit", () -> all.hasCreditLimit() ? all.without(inParts(all::overLimit)) : all);
+            PerLot prices = timed("prices", () -> decide(day, bids, Clearing.Pass.PRICES, PerLot.NOTHING));
+            PerLot cleared = timed("margins", () -> decide(day, bids, Clearing.Pass.MARGINS, prices));
+            List<OpenedPages> opened = timed("amounts", () -> inParts(part -> bids.open(cleared, part)));
+            Revealed revealed = timed("tally", () -> new Revealed(opened));
             timed(
                     "result",
-                    () -> Result.merge(day.auction.listing(), new long[LOTS], List.of(revealed.tally()))
+                    () -> Result.merge(day.auction, new long[LOTS], cleared, List.of(revealed.tally()))
                             .summary()
                             .statement());
+            timed("| charges", revealed::charges);
             long bytes = timed(
-                    "| for the store",
+                    "for the store",
                     () -> IntStream.range(0, revealed.leaves())
                             .mapToObj(revealed.encoder())
                             .mapToLong(page -> page.length)
                             .sum());
             System.out.println(" (" + (bytes >> 20) + " MiB)");
         }
+    }
+
+    private static PerLot decide(MadeUpDay day, OpenedCut bids, Clearing.Pass pass, PerLot before) {
+        Clearing clearing = new Clearing(day.auction.listing(), 1, pass, before);
+        return clearing.decide(
+                List.of(PerLot.concat(inParts(part -> bids.report(clearing, part)))), new long[LOTS], 0, 1);
     }
 
     private static List<Entry> entries(Shape shape, RandomGenerator random) {

@@ -252,7 +252,7 @@ class WireVectorsTest {
     }
 
     private static Digest leaf(Page page, byte[] amounts) {
-        return Page.leaf(Page.digest(Wire.encode(page)), amounts);
+        return Page.leaf(Page.digest(Wire.encode(page)), amounts, Optional.empty());
     }
 
     private Sealed bid(int lot, Money amount, Optional<Change> change) {

@@ -80,6 +80,14 @@ final class Exchange {
         order(atNs, new Instruction.Cancel(sale.id(), "simulated"));
     }
 
+    void withdraw(Sale sale, List<Integer> lots) {
+        if (!lots.isEmpty()) {
+            order(
+                    sale.closesAtNs() + dice.nextLong(-700 * MS, 200 * MS),
+                    new Instruction.WithdrawLots(sale.id(), lots));
+        }
+    }
+
     /** Changes an account's key, standing or funds. */
     void meddle(long atNs, Trader trader) {
         List<Instruction.Transfer> transfers = List.of(transfer(trader, dice.pick(List.of(1, 3, 195))));

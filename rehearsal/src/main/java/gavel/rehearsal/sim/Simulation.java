@@ -7,6 +7,7 @@ import static gavel.rehearsal.sim.world.Agenda.SECOND;
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
 import gavel.core.opening.Opening;
+import gavel.rehearsal.sim.cast.Capacity;
 import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Market;
 import gavel.rehearsal.sim.cast.Sale;
@@ -80,7 +81,7 @@ public final class Simulation {
         network.tap(witness);
         fleet = new Fleet(keys, size, plot, scale, witness, agenda, network, dice.fork());
         nemesis = new Nemesis(size, plot, fleet, network, agenda, dice.fork());
-        market = new Market(keys.cluster(), dice.fork());
+        market = new Market(keys.cluster(), new Capacity(seed), dice.fork());
         exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
     }
 
@@ -115,7 +116,8 @@ public final class Simulation {
     }
 
     private String heading() {
-        return "seed " + seed + ": " + size + "; " + plot + "; " + nemesis + "; " + network.weather() + "; " + scale;
+        return "seed " + seed + ": " + size + "; " + plot + "; " + nemesis + "; " + network.weather() + "; " + scale
+                + "; " + new Capacity(seed);
     }
 
     private void live() {
@@ -162,6 +164,7 @@ public final class Simulation {
             new Bidding(keys.cluster(), auction, fleet, agenda, dice.fork(), nemesis::onReceipt).rush();
             planReads(auction);
             planBars(auction);
+            exchange.withdraw(sale, market.capacity().tripped(sale));
             if (first || dice.nextBoolean()) {
                 nemesis.trouble(closeNs);
             }

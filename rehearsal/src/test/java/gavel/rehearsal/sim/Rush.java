@@ -148,6 +148,7 @@ final class Rush implements SimulatedClient.Front {
                     true,
                     true,
                     Market.DEPOSIT.cents(),
+                    0,
                     values.get(i).line(),
                     revision.value());
             long dueNs = dice.nextLong(timeNs(fromMs), timeNs(-400));

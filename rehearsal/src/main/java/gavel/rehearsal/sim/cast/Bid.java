@@ -12,6 +12,7 @@ import gavel.wire.Digest;
  * @param signed whether its signature verifies under the key in it
  * @param proved whether its ciphertext was sealed for this very slot
  * @param cents what it opens to, or {@link Amounts#UNOPENABLE}
+ * @param megawatts 0 if it has no quantity
  * @param revision 0 in a plain bid
  */
 public record Bid(
@@ -21,6 +22,7 @@ public record Bid(
         boolean signed,
         boolean proved,
         long cents,
+        int megawatts,
         Line line,
         long revision) {
 
@@ -40,7 +42,7 @@ public record Bid(
     public Bid withBrokenSignature() {
         byte[] bytes = entry.bytes().clone();
         bytes[bytes.length - 24]++;
-        return new Bid(auction, shard, new Entries(bytes), false, proved, cents, line, revision);
+        return new Bid(auction, shard, new Entries(bytes), false, proved, cents, megawatts, line, revision);
     }
 
     @Override

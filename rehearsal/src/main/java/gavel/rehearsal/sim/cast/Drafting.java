@@ -54,7 +54,7 @@ final class Drafting {
             Draft draft = plain(bidder);
             Entries entry = sealer.bids(List.of(draft), dice);
             Line line = Line.startOf(entry.slot(sealer.auction(), bidder.shard(), 0));
-            add(bidder, entry, true, draft.amount().cents(), line, 0);
+            add(bidder, entry, true, draft.amount().cents(), 0, line, 0);
         } else {
             add(newValue(bidder));
         }
@@ -75,7 +75,12 @@ final class Drafting {
             Money amount = unchanged ? new Money(old.cents()) : price();
             Money deposit =
                     unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
-            add(Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit));
+            add(
+                    Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit),
+                    unchanged
+                            ? market.capacity()
+                                    .mostlyKeep(old.megawatts(), listing.lots().get(lot))
+                            : quantity(lot));
         }
     }
 
@@ -103,7 +108,7 @@ final class Drafting {
                         hand.copying(seal(value), market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)),
                         false);
             case 4 -> addReplay(bidder);
-            case 5 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, old.line(), 0);
+            case 5 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, 0, old.line(), 0);
             default -> add(value, hand.unopenable(seal(value)), true);
         }
     }
@@ -143,6 +148,7 @@ final class Drafting {
                     false,
                     false,
                     Amounts.UNOPENABLE,
+                    0,
                     old.line(),
                     old.revision()));
             bidders.add(bidder);
@@ -196,13 +202,22 @@ final class Drafting {
         return dice.chance(0.1) ? sealer.sealWriteOnly(List.of(value), dice) : sealer.seal(List.of(value), dice);
     }
 
+    private int quantity(int lot) {
+        return market.capacity().quantity(listing.lots().get(lot));
+    }
+
     private void add(Value value) {
+        add(value, value.amount().isPresent() ? quantity(value.lot()) : 0);
+    }
+
+    private void add(Value value, int megawatts) {
         long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
         add(
                 value.bidder(),
-                seal(value),
+                seal(value.withMegawatts(megawatts)),
                 value.amount().isPresent(),
                 cents,
+                megawatts,
                 value.line(),
                 value.revision().value());
     }
@@ -214,12 +229,14 @@ final class Drafting {
                 entry,
                 proved,
                 Amounts.UNOPENABLE,
+                0,
                 value.line(),
                 value.revision().value());
     }
 
-    private void add(Bidder bidder, Entries entry, boolean proved, long cents, Line line, long revision) {
-        bids.add(new Bid(sealer.auction(), bidder.shard(), entry, true, proved, cents, line, revision));
+    private void add(
+            Bidder bidder, Entries entry, boolean proved, long cents, int megawatts, Line line, long revision) {
+        bids.add(new Bid(sealer.auction(), bidder.shard(), entry, true, proved, cents, megawatts, line, revision));
         bidders.add(bidder);
     }
 }

@@ -20,6 +20,7 @@ public final class Market {
     /** Above every ordinary amount, and itself never an amount. */
     public static final Money DEPOSIT = new Money((1L << 44) + 1);
 
+    private final Capacity capacity;
     private final Cluster cluster;
     private final Dice dice;
     private final List<Trader> traders = new ArrayList<>();
@@ -27,7 +28,13 @@ public final class Market {
     /** For dishonest bidders to copy. */
     private final List<Sale> earlier = new ArrayList<>();
 
+    /** With whole lots only. */
     public Market(Cluster cluster, Dice dice) {
+        this(cluster, new Capacity(0), dice);
+    }
+
+    public Market(Cluster cluster, Capacity capacity, Dice dice) {
+        this.capacity = capacity;
         this.cluster = cluster;
         this.dice = dice;
         for (int left = dice.between(3, 12); left > 0; left--) {
@@ -44,6 +51,10 @@ public final class Market {
                 SigningKey.generate(dice),
                 SigningKey.generate(dice),
                 SigningKey.generate(dice));
+    }
+
+    public Capacity capacity() {
+        return capacity;
     }
 
     public List<Trader> traders() {
@@ -106,9 +117,9 @@ public final class Market {
 
     private Drafting drafting(String name, long closesAtNs) {
         List<Listing.Lot> lots = IntStream.range(0, dice.between(1, 6))
-                .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                .mapToObj(lot -> capacity.lot("lot-" + lot))
                 .toList();
-        Listing listing = new Listing(name, Agenda.EPOCH_NS + closesAtNs, lots);
+        Listing listing = new Listing(name, Agenda.EPOCH_NS + closesAtNs, capacity.rules(), lots);
         return new Drafting(this, listing, new Sealer(cluster, listing.id(cluster)), dice);
     }
 }

@@ -18,7 +18,6 @@ import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.tally.LotResult;
-import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
@@ -242,11 +241,11 @@ public final class AuctionWatch {
         cancelled = true;
     }
 
-    /** Returns the winners. */
-    List<Offer> settle(Result result) {
+    /** Returns the cents that each account must pay. */
+    Map<String, Long> settle(Result result) {
         requireModelled(result);
         settled = true;
-        return model().lots().stream().flatMap(lot -> lot.winner().stream()).toList();
+        return model().chargedCents();
     }
 
     private List<Copy> copies() {

@@ -25,10 +25,18 @@ final class Books {
     record Position(long balance, long charged, long paidOut) {}
 
     /** Whose each key is in an auction, which of those are barred, and each account's funds at its close entry. */
-    record Admitted(Map<VerifyingKey, String> accounts, Map<VerifyingKey, Status> bars, Map<String, Long> funds) {}
+    record Admitted(
+            Map<VerifyingKey, String> accounts,
+            Map<VerifyingKey, Status> bars,
+            Map<String, Long> funds,
+            Set<Integer> withdrawnLots) {}
 
     /** An unsettled auction's keys. */
-    private record Listed(long closeNs, Map<VerifyingKey, String> accounts, Map<VerifyingKey, Status> bars) {
+    private record Listed(
+            long closeNs,
+            Map<VerifyingKey, String> accounts,
+            Map<VerifyingKey, Status> bars,
+            Set<Integer> withdrawnLots) {
         List<VerifyingKey> keysOf(String account) {
             return accounts.keySet().stream()
                     .filter(key -> account.equals(accounts.get(key)))
@@ -87,6 +95,13 @@ final class Books {
                 payWhatIsDue();
             }
             case Instruction.Suspend(String account, boolean barred) when !barred -> suspended.remove(account);
+            case Instruction.WithdrawLots(Digest auction, var lots) -> {
+                Listed listed = Objects.requireNonNull(unsettled.get(auction));
+                Invariant.BARS_COME_BEFORE_CUTS.require(
+                        !closesWithACut.containsValue(listed.closeNs()),
+                        () -> instruction + " took effect after a cut");
+                listed.withdrawnLots().addAll(lots);
+            }
             case Instruction.ChangeKey(String account, VerifyingKey key) -> keys.put(account, key);
             default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
         }
@@ -148,7 +163,7 @@ final class Books {
         Map<VerifyingKey, String> admitted = new HashMap<>();
         keys.forEach((account, key) -> admitted.put(key, account));
         admitted.values().removeAll(suspended);
-        unsettled.put(auction, new Listed(closeNs, admitted, new HashMap<>()));
+        unsettled.put(auction, new Listed(closeNs, admitted, new HashMap<>(), new HashSet<>()));
     }
 
     Admitted close(Digest auction) {
@@ -159,7 +174,8 @@ final class Books {
                 .forEach(payout ->
                         funds.computeIfPresent(payout.account(), (_, had) -> Math.max(0, had - payout.cents())));
         Listed listed = Objects.requireNonNull(unsettled.get(auction));
-        return new Admitted(Map.copyOf(listed.accounts()), Map.copyOf(listed.bars()), funds);
+        return new Admitted(
+                Map.copyOf(listed.accounts()), Map.copyOf(listed.bars()), funds, Set.copyOf(listed.withdrawnLots()));
     }
 
     void charge(String account, long cents) {

@@ -148,9 +148,7 @@ final class LogWatch {
                 });
             case Command.Settle(var settlement) ->
                 unsettled(settlement.auction()).ifPresent(auction -> {
-                    auction.settle(settlement.result().result())
-                            .forEach(won ->
-                                    books.charge(won.account(), won.amount().cents()));
+                    auction.settle(settlement.result().result()).forEach(books::charge);
                     books.end(settlement.auction());
                 });
             case Command.OrderV1 _ -> PROGRESS.require(false, () -> "an order was logged in its retired form");

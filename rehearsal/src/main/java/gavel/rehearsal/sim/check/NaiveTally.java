@@ -1,9 +1,11 @@
 package gavel.rehearsal.sim.check;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.market.Collateral;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.RevealedRow;
@@ -11,6 +13,7 @@ import gavel.protocol.tally.Status;
 import gavel.rehearsal.sim.cast.Bid;
 import gavel.rehearsal.sim.cast.Sale;
 import gavel.wire.Digest;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** What an auction's rows and winners must be, worked out slowly from the cut and the amounts that bidders chose. */
 final class NaiveTally {
@@ -33,6 +37,8 @@ final class NaiveTally {
                     .thenComparing(bid -> bid.slot().toString()));
 
     private final Cluster cluster;
+    private final Listing listing;
+    private final NaiveMarket market;
     private final Books.Admitted admitted;
 
     /** Each slot's earliest well-signed copy, or else its earliest. */
@@ -45,6 +51,8 @@ final class NaiveTally {
 
     NaiveTally(Cluster cluster, Sale sale, Books.Admitted admitted, List<Copy> cut) {
         this.cluster = cluster;
+        this.listing = sale.listing();
+        this.market = new NaiveMarket(listing, cluster.shards());
         this.admitted = admitted;
         this.fundsLeft = new HashMap<>(admitted.funds());
         cut.stream()
@@ -52,6 +60,12 @@ final class NaiveTally {
                         .thenComparing(Copy::rank))
                 .forEach(copy -> counted.putIfAbsent(copy.bid().slot(), copy));
         counted.values().forEach(copy -> statuses.put(copy, judge(copy)));
+        if (listing.market().collateral() == Collateral.LIMIT) {
+            valid().stream()
+                    .collect(Collectors.groupingBy(NaiveMarket.Ask::account))
+                    .forEach((account, book) -> market.overLimit(book, fundsLeft.getOrDefault(account, 0L))
+                            .forEach(ask -> statuses.put(ask.copy(), Status.UNFUNDED)));
+        }
         for (int lot = 0; lot < sale.reserves().size(); lot++) {
             lots.add(decide(sale, lot));
         }
@@ -65,6 +79,14 @@ final class NaiveTally {
 
     List<LotResult> lots() {
         return lots;
+    }
+
+    /** By account. */
+    Map<String, Long> chargedCents() {
+        Map<String, Long> cents = new HashMap<>(market.chargedCents());
+        lots.forEach(lot -> lot.winner()
+                .ifPresent(won -> cents.merge(won.account(), won.amount().cents(), Long::sum)));
+        return cents;
     }
 
     /** One shard's rows, by lot and then by rank. */
@@ -95,6 +117,9 @@ final class NaiveTally {
         if (isBarred(bid)) {
             return Objects.requireNonNull(admitted.bars().get(bid.entry().key(0)));
         }
+        if (!counts(bid)) {
+            return Status.LOT_WITHDRAWN;
+        }
         boolean stands = line(bid).getFirst().equals(copy);
         if (bid.entry().isWithdrawal(0)) {
             return stands ? Status.APPLIED : Status.VOID;
@@ -102,15 +127,34 @@ final class NaiveTally {
         if (!stands) {
             return Status.WITHDRAWN;
         }
+        if (listing.market().collateral() == Collateral.LIMIT) {
+            return opens(bid) ? Status.LOST : Status.UNOPENABLE;
+        }
         long left = fundsLeft.getOrDefault(account(bid), 0L) - deposit(bid);
         if (left < 0) {
             return Status.UNFUNDED;
         }
         fundsLeft.put(account(bid), left);
-        if (bid.cents() == Amounts.UNOPENABLE) {
+        if (!opens(bid)) {
             return Status.UNOPENABLE;
         }
-        return bid.cents() > deposit(bid) ? Status.OVER_DEPOSIT : Status.LOST;
+        long coverCents = market.cents(bid.entry().lot(0), bid.cents(), bid.megawatts(), RoundingMode.CEILING);
+        return coverCents > deposit(bid) ? Status.OVER_DEPOSIT : Status.LOST;
+    }
+
+    private boolean opens(Bid bid) {
+        return bid.cents() != Amounts.UNOPENABLE
+                && listing.lots().get(bid.entry().lot(0)).isDivisible() == (bid.megawatts() > 0);
+    }
+
+    /** The valid bids of the lots that are still to be decided, in the order in which they win ties. */
+    private List<NaiveMarket.Ask> valid() {
+        return counted.values().stream()
+                .filter(copy -> statuses.get(copy) == Status.LOST)
+                .map(copy -> Map.entry(tieRank(copy), new NaiveMarket.Ask(copy, account(copy.bid()))))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** From its top down. It is empty for an entry that does not count. */
@@ -124,7 +168,9 @@ final class NaiveTally {
     private Rank tieRank(Copy standing) {
         Bid bid = standing.bid();
         return line(bid).stream()
-                .takeWhile(below -> below.bid().cents() == bid.cents() && deposit(below.bid()) == deposit(bid))
+                .takeWhile(below -> below.bid().cents() == bid.cents()
+                        && below.bid().megawatts() == bid.megawatts()
+                        && deposit(below.bid()) == deposit(bid))
                 .map(Copy::rank)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
@@ -135,16 +181,24 @@ final class NaiveTally {
         List<Copy> copies = counted.values().stream()
                 .filter(copy -> copy.bid().entry().lot(0) == lot)
                 .toList();
-        Optional<Copy> winner = copies.stream()
-                .filter(copy -> statuses.get(copy) == Status.LOST)
-                .filter(copy -> reserve != Amounts.UNOPENABLE && copy.bid().cents() >= reserve)
+        List<NaiveMarket.Ask> asks = valid().stream()
+                .filter(ask -> ask.lot() == lot && reserve != Amounts.UNOPENABLE && ask.cents() >= reserve)
+                .toList();
+        Optional<LotResult.Cleared> cleared =
+                listing.lots().get(lot).delivery().map(_ -> market.clear(lot, reserve, asks));
+        copies.stream().filter(copy -> market.filledMw(copy) > 0).forEach(copy -> statuses.put(copy, Status.WON));
+        Optional<Copy> winner = asks.stream()
+                .map(NaiveMarket.Ask::copy)
+                .filter(_ -> cleared.isEmpty())
                 .min(Comparator.comparingLong((Copy copy) -> -copy.bid().cents())
                         .thenComparing(this::tieRank));
         winner.ifPresent(copy -> statuses.put(copy, Status.WON));
         return new LotResult(
                 sale.listing().lots().get(lot).name(),
+                Optional.of(true).filter(_ -> admitted.withdrawnLots().contains(lot)),
                 Amounts.money(reserve),
                 copies.size(),
+                cleared,
                 winner.map(copy -> new Offer(
                         copy.bid().slot(),
                         account(copy.bid()),
@@ -158,13 +212,15 @@ final class NaiveTally {
                 sale.listing().lots().get(bid.entry().lot(0)).name(),
                 bid.slot(),
                 account(bid),
-                counts(bid) ? Amounts.money(bid.cents()) : Optional.empty(),
+                counts(bid) && opens(bid) ? Amounts.money(bid.cents()) : Optional.empty(),
                 new Money(deposit(bid)),
                 copy.rank(),
                 line(bid).stream()
                         .filter(other -> STANDING_FIRST.compare(other, copy) > 0)
                         .map(below -> below.bid().slot())
                         .findFirst(),
+                Optional.of(new RevealedRow.Megawatts(bid.megawatts(), market.filledMw(copy)))
+                        .filter(mw -> mw.quantity() > 0 && counts(bid) && opens(bid)),
                 Objects.requireNonNull(statuses.get(copy)));
     }
 
@@ -173,7 +229,9 @@ final class NaiveTally {
     }
 
     private boolean counts(Bid bid) {
-        return isWellSigned(bid) && !isBarred(bid);
+        return isWellSigned(bid)
+                && !isBarred(bid)
+                && !admitted.withdrawnLots().contains(bid.entry().lot(0));
     }
 
     private boolean isWellSigned(Bid bid) {

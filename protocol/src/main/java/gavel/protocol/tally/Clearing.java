@@ -1,0 +1,125 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Listing;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.market.Claims;
+import gavel.protocol.market.Demand;
+import gavel.protocol.market.Margin;
+import gavel.protocol.market.Ties;
+import gavel.wire.Wire;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Clears an auction's divisible lots from what its shards report. In each pass every shard {@link OpenedCut#report reports},
+ * the reports are summed on their way to the first shard, and that one decides. Lots are independent, so any number of
+ * threads may each take one of {@code parts} runs of them.
+ *
+ * @param before what the pass before this one decided
+ */
+public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
+    /** The ordinals are signed. */
+    public enum Pass {
+        /** From each lot's {@link Demand} to its {@link Margin}. */
+        PRICES,
+        /** From the {@link Claims} at each margin to the lot's {@link LotResult.Cleared totals}. */
+        MARGINS
+    }
+
+    /** Both passes in one process and on all its processors, given every shard's cut. It returns the last decision. */
+    public static PerLot ofAll(Listing listing, long[] reserveCents, List<OpenedCut> cuts) {
+        PerLot decided = PerLot.NOTHING;
+        for (Pass pass : Pass.values()) {
+            Clearing clearing = new Clearing(listing, cuts.size(), pass, decided);
+            List<PerLot> reports = cuts.stream()
+                    .map(cut -> PerLot.concat(OpenedCut.inParallel(cut.parts(), part -> cut.report(clearing, part))))
+                    .toList();
+            decided = clearing.decide(reports, reserveCents, 0, 1);
+        }
+        return decided;
+    }
+
+    /** The report of all their shards together. */
+    public PerLot sum(List<PerLot> reports, int part, int parts) {
+        return each(part, parts, lot -> switch (pass) {
+            case PRICES -> Optional.of(demand(lot, reports).top(offeredMw(lot)).pack());
+            case MARGINS ->
+                margin(lot).map(margin -> claims(lot, margin, reports).pack());
+        });
+    }
+
+    /** @param reports which between them have each shard once */
+    public PerLot decide(List<PerLot> reports, long[] reserveCents, int part, int parts) {
+        return each(part, parts, lot -> switch (pass) {
+            case PRICES ->
+                Amounts.money(reserveCents[lot])
+                        .map(reserve -> Wire.encode(demand(lot, reports).margin(offeredMw(lot), reserve)));
+            case MARGINS -> margin(lot).map(margin -> Wire.encode(totals(lot, margin, claims(lot, margin, reports))));
+        });
+    }
+
+    /** One shard's report of these lots. */
+    PerLot report(int fromLot, int toLot, IntFunction<OpenedRows> rows) {
+        return over(fromLot, toLot, lot -> switch (pass) {
+            case PRICES ->
+                Optional.of(rows.apply(lot).demand().top(offeredMw(lot)).pack());
+            case MARGINS ->
+                margin(lot).map(margin -> rows.apply(lot).claims(margin, ties()).pack());
+        });
+    }
+
+    private LotResult.Cleared totals(int lot, Margin margin, Claims claims) {
+        int[] marginMw = claims.mwByShard(shards, ties(), margin.leftMw());
+        int soldMw = offeredMw(lot) - margin.leftMw() + Arrays.stream(marginMw).sum();
+        return soldMw == 0
+                ? new LotResult.Cleared(claims.askedMw(), 0, Optional.empty(), List.of())
+                : new LotResult.Cleared(
+                        claims.askedMw(),
+                        soldMw,
+                        Optional.of(margin.price()),
+                        Arrays.stream(marginMw).boxed().toList());
+    }
+
+    private static Demand demand(int lot, List<PerLot> reports) {
+        return Demand.sum(reports.stream()
+                .map(report -> Demand.unpack(report.lots().get(lot)))
+                .toList());
+    }
+
+    private Claims claims(int lot, Margin margin, List<PerLot> reports) {
+        return Claims.sum(
+                reports.stream()
+                        .map(report -> Claims.unpack(report.lots().get(lot)))
+                        .toList(),
+                ties(),
+                margin.leftMw());
+    }
+
+    /** A lot whose reserve did not open has none. */
+    private Optional<Margin> margin(int lot) {
+        return before.get(lot, Margin.class);
+    }
+
+    private int offeredMw(int lot) {
+        return listing.lots().get(lot).offeredMw();
+    }
+
+    private Ties ties() {
+        return listing.market().ties();
+    }
+
+    private PerLot each(int part, int parts, IntFunction<Optional<byte[]>> say) {
+        int lots = listing.lots().size();
+        return over(part * lots / parts, (part + 1) * lots / parts, say);
+    }
+
+    private PerLot over(int fromLot, int toLot, IntFunction<Optional<byte[]>> say) {
+        return new PerLot(IntStream.range(fromLot, toLot)
+                .mapToObj(lot ->
+                        offeredMw(lot) == 0 ? PerLot.SILENT : say.apply(lot).orElse(PerLot.SILENT))
+                .toList());
+    }
+}

@@ -1,0 +1,54 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.opening.Opened;
+import java.util.List;
+
+/** What one shard's slots hid, and the rank that this gives a bid in a tie. Immutable. */
+final class Contents {
+    final Standings standings;
+
+    // By a lane's number, and the place in it.
+    final long[][] cents;
+    final int[][] mws;
+
+    Contents(Standings standings, Opened opened) {
+        List<LaneId> lanes = standings.register().copies().lanes();
+        this.standings = standings;
+        this.cents = lanes.stream().map(opened::amounts).toArray(long[][]::new);
+        this.mws = lanes.stream().map(opened::megawatts).toArray(int[][]::new);
+    }
+
+    long cents(int slot) {
+        Copies.Copy copy = standings.register().copies().get(slot);
+        return cents[copy.lane()][copy.place()];
+    }
+
+    int mw(int slot) {
+        Copies.Copy copy = standings.register().copies().get(slot);
+        return mws[copy.lane()][copy.place()];
+    }
+
+    /** The slot whose rank a valid bid has in a tie. Another quantity ends a run of equal prices, as another price does. */
+    int tieSlot(int bid) {
+        int mw = mw(bid);
+        return standings.tieSlot(bid, slot -> mw(slot) == mw ? cents(slot) : Amounts.UNOPENABLE);
+    }
+
+    /** The positions of these valid bids, in the order in which they win ties. */
+    int[] tieOrder(int[] bids) {
+        int[] tieSlots = new int[bids.length];
+        int[] order = new int[bids.length];
+        for (int at = 0; at < bids.length; at++) {
+            tieSlots[at] = tieSlot(bids[at]);
+            order[at] = at;
+        }
+        IntSort.sort(
+                order,
+                0,
+                order.length,
+                (one, other) -> standings.register().ranksBefore(tieSlots[one], tieSlots[other]));
+        return order;
+    }
+}

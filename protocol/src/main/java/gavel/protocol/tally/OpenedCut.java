@@ -1,0 +1,88 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.opening.Opened;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * One shard's pages with what their bids hid. Each step comes in {@link #parts}, of which any number of threads may each do
+ * one. In order, they are {@link #overLimit} if it {@link #hasCreditLimit}, a {@link #report} for each pass if a lot is
+ * divisible, and {@link #open}. Immutable.
+ */
+public final class OpenedCut {
+    private final List<HashedPages> runs;
+    private final Contents contents;
+    private final BitSet overLimit;
+
+    /** @param runs all of one {@link Paging}'s, in order */
+    public OpenedCut(List<HashedPages> runs, Opened opened) {
+        this(List.copyOf(runs), new Contents(runs.getFirst().paging.standings(), opened), new BitSet());
+    }
+
+    private OpenedCut(List<HashedPages> runs, Contents contents, BitSet overLimit) {
+        this.runs = runs;
+        this.contents = contents;
+        this.overLimit = overLimit;
+    }
+
+    /** Does every step that comes before the reports, on all processors. */
+    public static OpenedCut of(Standings standings, Opened opened, int parts) {
+        Paging paging = new Paging(standings);
+        OpenedCut cut = new OpenedCut(inParallel(parts, part -> paging.hash(part, parts)), opened);
+        return cut.hasCreditLimit() ? cut.without(inParallel(parts, cut::overLimit)) : cut;
+    }
+
+    public int parts() {
+        return runs.size();
+    }
+
+    public boolean hasCreditLimit() {
+        return contents.standings.hasCreditLimit();
+    }
+
+    /** The bids of some of the accounts that their funds do not cover. */
+    public int[] overLimit(int part) {
+        return contents.standings
+                .accountKeys()
+                .filter(key -> key % parts() == part)
+                .flatMap(new Credit(contents)::unfunded)
+                .toArray();
+    }
+
+    /** The cut in which what every part of {@link #overLimit} gave is unfunded. */
+    public OpenedCut without(List<int[]> unfunded) {
+        BitSet slots = new BitSet();
+        unfunded.stream().flatMapToInt(Arrays::stream).forEach(slots::set);
+        return new OpenedCut(runs, contents, slots);
+    }
+
+    public PerLot report(Clearing clearing, int part) {
+        HashedPages run = runs.get(part);
+        return clearing.report(run.fromLot, run.toLot, lot -> rowsOfLot(run, lot));
+    }
+
+    /** @param cleared what the last pass decided */
+    public OpenedPages open(PerLot cleared, int part) {
+        return new OpenedPages(this, runs.get(part), cleared);
+    }
+
+    /** Opens every part, on all processors. */
+    public Revealed reveal(PerLot cleared) {
+        return new Revealed(inParallel(parts(), part -> open(cleared, part)));
+    }
+
+    OpenedRows rowsOfLot(HashedPages run, int lot) {
+        return rows(run, run.paging.firstLeaf(lot), run.paging.firstLeaf(lot + 1));
+    }
+
+    OpenedRows rows(HashedPages run, int fromLeaf, int toLeaf) {
+        return new OpenedRows(run, fromLeaf, toLeaf, contents, overLimit);
+    }
+
+    static <T> List<T> inParallel(int parts, IntFunction<T> job) {
+        return IntStream.range(0, parts).parallel().mapToObj(job).toList();
+    }
+}

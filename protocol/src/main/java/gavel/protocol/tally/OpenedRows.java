@@ -1,0 +1,157 @@
+package gavel.protocol.tally;
+
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.market.Asks;
+import gavel.protocol.market.Claims;
+import gavel.protocol.market.Delivery;
+import gavel.protocol.market.Demand;
+import gavel.protocol.market.Margin;
+import gavel.protocol.market.Ties;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Some pages of one lot, with each row's amount, quantity and status. A row goes by its position here. */
+final class OpenedRows {
+    private final Contents contents;
+    private final Standings standings;
+    private final Register register;
+    private final boolean hasVerdicts;
+    private final int[] slots;
+    private final long[] cents;
+    private final int[] mws;
+
+    /** A valid bid is {@link Status#LOST} here, even if it wins. */
+    private final Status[] statuses;
+
+    OpenedRows(HashedPages run, int fromLeaf, int toLeaf, Contents contents, BitSet overLimit) {
+        this.contents = contents;
+        this.standings = contents.standings;
+        this.register = standings.register();
+        Listing.Lot lot = standings.listing().lots().get(run.paging.lotOf(fromLeaf));
+        int first = run.paging.firstRow(fromLeaf);
+        this.hasVerdicts = lot.isDivisible() || standings.hasCreditLimit();
+        this.slots = run.slots(first, run.paging.firstRow(toLeaf));
+        this.cents = new long[slots.length];
+        this.mws = new int[slots.length];
+        this.statuses = new Status[slots.length];
+        run.read(contents, first, cents, mws);
+        Optional<Delivery> delivery = lot.delivery();
+        for (int row = 0; row < slots.length; row++) {
+            if (!lot.takes(mws[row])) {
+                cents[row] = Amounts.UNOPENABLE;
+                mws[row] = 0;
+            }
+            statuses[row] = overLimit.get(slots[row]) ? Status.UNFUNDED : judge(row, delivery);
+        }
+    }
+
+    /** The best valid bid, for a lot that is sold whole. */
+    Optional<Offer> best() {
+        long bestCents = Amounts.UNOPENABLE;
+        for (int row = 0; row < cents.length; row++) {
+            bestCents = isValid(row) ? Math.max(bestCents, cents[row]) : bestCents;
+        }
+        return Arrays.stream(tiedAt(bestCents))
+                .mapToObj(row -> new Offer(
+                        register.slot(slots[row]),
+                        standings.name(register.key(slots[row])),
+                        new Money(cents[row]),
+                        standings.rank(contents.tieSlot(slots[row]))))
+                .findFirst();
+    }
+
+    Demand demand() {
+        int[] valid = IntStream.range(0, cents.length).filter(this::isValid).toArray();
+        return Demand.of(
+                new Asks(Arrays.stream(valid).mapToLong(row -> cents[row]).toArray(), quantities(valid)));
+    }
+
+    Claims claims(Margin margin, Ties ties) {
+        long askedMw = 0;
+        for (int row = 0; row < cents.length; row++) {
+            askedMw += isValid(row) && cents[row] >= margin.reserve().cents() ? mws[row] : 0;
+        }
+        int[] tied = tiedAt(margin.price().cents());
+        List<Claims.Claim> bids = Arrays.stream(tied)
+                .mapToObj(row -> new Claims.Claim(
+                        standings.rank(contents.tieSlot(slots[row])).stampNs(), standings.shard(), mws[row]))
+                .toList();
+        return Claims.of(askedMw, bids, owners(tied), ties, margin.leftMw());
+    }
+
+    /** The MW that each row wins, where this shard's bids at exactly the price get {@code marginMw} together. */
+    int[] fill(Money price, int marginMw, Ties ties) {
+        int[] filledMw = new int[cents.length];
+        for (int row = 0; row < cents.length; row++) {
+            filledMw[row] = isValid(row) && cents[row] > price.cents() ? mws[row] : 0;
+        }
+        int[] tied = tiedAt(price.cents());
+        int[] sharesMw = ties.share(marginMw, owners(tied), quantities(tied));
+        for (int at = 0; at < tied.length; at++) {
+            filledMw[tied[at]] = sharesMw[at];
+        }
+        return filledMw;
+    }
+
+    /** {@link ProvedPage#amounts} of the page that starts at this row. */
+    byte[] amounts(int first) {
+        ByteBuffer bytes = ByteBuffer.allocate(pageRows(first) * Long.BYTES);
+        bytes.asLongBuffer().put(cents, first, pageRows(first));
+        return bytes.array();
+    }
+
+    /** Its {@link ProvedPage#verdicts}, given what its rows have won. */
+    Optional<byte[]> verdicts(int first, int[] filledMw, int filledAt) {
+        if (!hasVerdicts || cents.length == 0) {
+            return Optional.empty();
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(pageRows(first) * ProvedPage.VERDICT_BYTES);
+        for (int i = 0; i < pageRows(first); i++) {
+            int wonMw = mws[first + i] == 0 ? 0 : filledMw[filledAt + i];
+            Status status = wonMw > 0 ? Status.WON : statuses[first + i];
+            bytes.putInt(mws[first + i]).putInt(wonMw).put((byte) status.ordinal());
+        }
+        return Optional.of(bytes.array());
+    }
+
+    private int pageRows(int first) {
+        return Math.min(Page.ROWS, cents.length - first);
+    }
+
+    private Status judge(int row, Optional<Delivery> delivery) {
+        long depositCents = standings.hasCreditLimit() ? Long.MAX_VALUE : register.depositCents(slots[row]);
+        long coverCents = delivery.isEmpty() || cents[row] == Amounts.UNOPENABLE
+                ? cents[row]
+                : delivery.get().coverCents(cents[row], mws[row]);
+        return Status.unlessWon(standings.standing(slots[row]), depositCents, coverCents);
+    }
+
+    private boolean isValid(int row) {
+        return statuses[row] == Status.LOST;
+    }
+
+    /** The valid rows with exactly this amount, in the order in which they win. */
+    private int[] tiedAt(long priceCents) {
+        int[] rows = IntStream.range(0, cents.length)
+                .filter(row -> cents[row] == priceCents && isValid(row))
+                .toArray();
+        int[] order =
+                contents.tieOrder(Arrays.stream(rows).map(row -> slots[row]).toArray());
+        return Arrays.stream(order).map(at -> rows[at]).toArray();
+    }
+
+    /** Only one key of an account has valid bids. */
+    private int[] owners(int[] rows) {
+        return Arrays.stream(rows).map(row -> register.key(slots[row])).toArray();
+    }
+
+    private int[] quantities(int[] rows) {
+        return Arrays.stream(rows).map(row -> mws[row]).toArray();
+    }
+}
