@@ -29,7 +29,7 @@ public record Content(long cents, int megawatts) {
         boolean sound = Money.inRange(cents)
                 && megawatts >= 0
                 && megawatts <= Integer.MAX_VALUE
-                && (in.getLong() | in.getLong()) == 0;
+                && Layout.isZero(plaintext, in.position(), SIZE);
         return sound ? new Content(cents, (int) megawatts) : NONE;
     }
 

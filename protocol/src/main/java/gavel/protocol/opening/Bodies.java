@@ -54,7 +54,7 @@ public final class Bodies {
         return combined.select(ranks);
     }
 
-    /** @param keys the verified K of each valid head */
+    /** What the heads hide, given the verified K of each valid one. */
     public OpenedHeads open(Elements keys) {
         OpenedHeads.Builder opened = new OpenedHeads.Builder(heads.size());
         int next = 0;

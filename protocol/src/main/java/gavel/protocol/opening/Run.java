@@ -22,7 +22,7 @@ public final class Run {
         this.sealed = sealed;
     }
 
-    /** @param reserves every lot's */
+    /** Given every lot's reserve. */
     public static Run ofReserves(Digest auction, ChunkId id, List<Ciphertext> reserves) {
         return new Run(
                 auction,
